@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
+import dev.hawser.Range;
 import dev.hawser.Share;
 import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -18,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -140,6 +144,99 @@ class CrowdsTest {
         }
     }
 
+    @Test
+    void opensOfALargeObject() {
+        putLargeObject("plans");
+        connect(400);
+
+        assertThat(atOnce(
+                        400,
+                        i -> callers.get(i)
+                                .openAsync(List.of("plans"))
+                                .thenAccept(shares -> shares.forEach(Share::close))))
+                .hasSize(400);
+    }
+
+    @Test
+    void fetchesOfALargeObject() {
+        putLargeObject("papers");
+        connect(50);
+        var maps = callers.stream()
+                .map(caller -> caller.remote("papers").map("large", String.class))
+                .toList();
+
+        List<Object> ends = atOnce(
+                600,
+                i -> callers.get(i % 50)
+                        .fetchAsync(
+                                now -> Objects.requireNonNull(maps.get(i % 50).get(now, "it"))
+                                        .length())
+                        .handle((length, failure) -> failure == null
+                                ? length
+                                : (Object) (failure instanceof CompletionException
+                                                ? Objects.requireNonNull(failure.getCause())
+                                                : failure)
+                                        .getClass()));
+
+        assertThat(ends).contains(900_000).isSubsetOf(900_000, UnavailableException.class);
+    }
+
+    @Test
+    void aLargeCommitToOpenRanges() {
+        Share yard = service.create("yard");
+        connect(80);
+        var ranges = callers.stream()
+                .map(caller -> caller.open("yard", Range.of("slots")).map("slots", String.class))
+                .toList();
+
+        commit(tx -> {
+            yard.counter("outside").add(tx, 1);
+            IntStream.range(0, 4_000)
+                    .forEach(key -> yard.map("slots", String.class).overwrite(tx, "slot-" + key, "s".repeat(1_000)));
+        });
+
+        for (int i = 0; i < callers.size(); i++) {
+            while (ranges.get(i).size(callers.get(i).lastWholeSnapshot()) == 0) {
+                commitALittle();
+            }
+            assertThat(ranges.get(i).size(callers.get(i).lastWholeSnapshot())).isEqualTo(4_000);
+        }
+        service.delete("yard");
+    }
+
+    @Test
+    void waitingConsumersLeaveRoomForALargeCommitWhichEachThenGets() {
+        service.create("quiet").close();
+        connect(150);
+        List<Feed> feeds = callers.stream()
+                .map(caller -> caller.feed("waiting", "quiet", Feed.Start.NOW))
+                .toList();
+        List<CompletableFuture<Integer>> changes = feeds.stream()
+                .map(feed -> CompletableFuture.supplyAsync(
+                        () -> changesOfNextCommit(feed), task -> new Thread(task).start()))
+                .toList();
+
+        IntStream.range(0, 10).forEach(i -> putLargeObject("vessels"));
+        putLargeObject("quiet");
+
+        assertThat(changes).map(CompletableFuture::join).containsOnly(1);
+    }
+
+    private static int changesOfNextCommit(Feed feed) {
+        return Stream.generate(feed::next)
+                .flatMap(batch -> batch.commits().stream())
+                .findFirst()
+                .orElseThrow()
+                .changes()
+                .size();
+    }
+
+    private static void putLargeObject(String name) {
+        try (Share share = service.create(name)) {
+            commit(tx -> share.map("large", String.class).put(tx, "it", "p".repeat(900_000)));
+        }
+    }
+
     private static <T> List<T> atOnce(int count, IntFunction<CompletableFuture<T>> call) {
         List<CompletableFuture<T>> calls =
                 IntStream.range(0, count).mapToObj(call).toList();
@@ -159,6 +256,10 @@ class CrowdsTest {
 
     private static Hawser connect() {
         return Hawser.builder(cluster.addresses()).deadline(PATIENCE).connect();
+    }
+
+    private void connect(int count) {
+        IntStream.range(0, count).forEach(i -> callers.add(connect()));
     }
 
     private static HttpRequest.Builder request(String path) {

@@ -42,6 +42,30 @@ class CheckpointingTest {
     }
 
     @Test
+    void aFollowerThatCannotApplyTakesNoMoreEntriesAndCatchesUpLater() {
+        var cluster = Cluster.of(3);
+        cluster.commit(0, 1, 20);
+        Node slow = cluster.nodes().stream()
+                .filter(node -> !node.ledger().isLeading())
+                .findFirst()
+                .orElseThrow();
+        slow.ledger().setStalled(true);
+        long bytesBefore = slow.disk().sizeBytes();
+
+        for (int i = 0; i < 180; i++) {
+            cluster.awaitLeader().propose(0, 500);
+            cluster.runMillis(20);
+        }
+
+        assertThat(cluster.awaitLeader().ledger().count()).isGreaterThan(180);
+        assertThat(slow.disk().sizeBytes() - bytesBefore).isLessThan(40_000);
+        slow.ledger().setStalled(false);
+        cluster.runMillis(5_000);
+        assertThat(slow.ledger().count())
+                .isEqualTo(cluster.awaitLeader().ledger().count());
+    }
+
+    @Test
     void aSlowCheckpointHoldsUpNoCommitAndTheLogIsKeptUntilItIsDurable() {
         var sole = Cluster.of(1);
         sole.commit(0, 20, 400);

@@ -48,7 +48,7 @@ public record Section(int share, Kind kind, Slice data) {
                         out.writeRaw(data.array(), start, headEnd - start).writeVarint(keptBytes));
             }
         }
-        return new Section(share, kind, out.toSlice());
+        return out.size() == data.length() ? this : new Section(share, kind, out.toSlice());
     }
 
     /** Returns the size of the changes that lie in the ranges. Without a writer it only measures them. */

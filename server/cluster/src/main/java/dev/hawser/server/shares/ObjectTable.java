@@ -129,6 +129,12 @@ public final class ObjectTable {
             return objectAt(page, index, apart);
         }
 
+        public int valueBytes() {
+            return Page.isApart(page, index)
+                    ? value().length
+                    : Page.objectEnd(page, index) - Page.objectStart(page, index);
+        }
+
         /** Returns how many objects, from this one on and in its page, have keys below the given one. */
         public int countNearbyBelow(Key key) {
             return Math.min(end, Page.countBelow(page, key)) - index;

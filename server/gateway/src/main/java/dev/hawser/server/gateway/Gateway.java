@@ -63,6 +63,7 @@ public final class Gateway {
                 new OldCopies(() -> roomForOldCopies(settings, heap)),
                 heap,
                 new MemoryBudget(heap::roomForWork),
+                new MemoryBudget(heap::roomForWork),
                 new MemoryBudget(heap::roomForOpenShares),
                 new SeniorReaders(),
                 new AtomicLong(),

@@ -22,6 +22,7 @@ final class Following {
     private final CheckpointReceiver receiver;
     private final LogPlayer player;
     private final Runnable stop;
+    private final long bytesAtStart;
     private @Nullable Envelope lastOffer;
     private int lastOfferFrom;
     private long leadersCommitIndex;
@@ -41,6 +42,9 @@ final class Following {
         this.receiver = receiver;
         this.player = player;
         this.stop = stop;
+        bytesAtStart = raft.log().entriesAfter(raft.log().trimmedIndex()).stream()
+                .mapToLong(Entry::sizeBytes)
+                .sum();
     }
 
     long leadersCommitIndex() {
@@ -84,8 +88,9 @@ final class Following {
     }
 
     private void onAppend(int leader, int term, Message.Append whole, Message sent) {
-        Message.Append append =
-                whole.upTo(raft.log().last().index() + raft.log().room());
+        boolean isFarBehind = player.isFarBehind(bytesAtStart);
+        Message.Append append = whole.upTo(
+                raft.log().last().index() + (isFarBehind ? 0 : raft.log().room()));
         List<Entry> entries = append.entries();
         long overlap = Math.min(committed().index() - append.previous().index(), entries.size());
         if (refusesAt(overlap > 0 ? entries.get((int) overlap - 1).position() : append.previous())) {
@@ -101,6 +106,11 @@ final class Following {
         }
         if (sent instanceof Message.Beat beat && beat.wantsAnswer()) {
             context.send(leader, new Message.Alive());
+        }
+        if (isFarBehind && entries.size() < whole.entries().size()) {
+            // An acknowledgement would bring the same entries again at once. Without one they count as lost.
+            context.send(leader, new Message.Alive());
+            return;
         }
         // A request without a sequence is one for which the library awaits no answer.
         if (!(sent instanceof Message.Beat beat) || (beat.wantsAnswer() && beat.sequence() != 0)) {

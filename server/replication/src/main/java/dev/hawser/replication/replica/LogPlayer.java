@@ -17,11 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds committed entries to the state machine. It runs outside the Raft library, which would swallow the machine's
- * exceptions, and in short slices, so that a long replay does not silence the replica. Its queue holds entries of the
- * log since the last checkpoint, so the log's limit is its own.
+ * exceptions, and in short slices, so that a long replay does not silence the replica. A follower takes no entries
+ * while its queue is long.
  */
 final class LogPlayer {
     private static final long ASK_AGAIN_MICROS = 1_000;
+    private static final int LEAST_BACKLOG_ENTRIES = 16;
 
     private final Context context;
     private final StateMachine machine;
@@ -31,6 +32,7 @@ final class LogPlayer {
     private CheckpointHeader beforeCommand;
     private CheckpointHeader applied;
     private long appliedBytes;
+    private long committedBytes;
     private @Nullable Position termOpening;
     private boolean leading;
     private boolean slicePosted;
@@ -85,6 +87,13 @@ final class LogPlayer {
 
     void add(Entry entry) {
         committed.add(entry);
+        committedBytes += entry.sizeBytes();
+    }
+
+    /** Tells whether more waits to be applied than the heap has room for. What is left of a log of the given size at the start does not count. */
+    boolean isFarBehind(long bytesAtStart) {
+        long roomBytes = Math.max((long) LEAST_BACKLOG_ENTRIES * context.settings.entryBytes(), machine.roomForLog());
+        return committedBytes - Math.max(appliedBytes, bytesAtStart) > roomBytes;
     }
 
     /** Tells the machine that it leads once the entry that opens this replica's term has been applied. */

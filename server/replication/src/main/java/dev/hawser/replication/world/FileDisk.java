@@ -5,6 +5,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,11 +18,16 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A folder of the real file system, which only one server at a time may use. Any thread may call it. */
 public final class FileDisk implements Disk, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+    private static final long PAUSE_NANOS = 20_000_000;
     private static final String LOCK_NAME = "lock";
     private static final String PROBE_NAME = "birth-probe";
 
@@ -107,6 +113,27 @@ public final class FileDisk implements Disk, Closeable {
                 PRIVATE_FILE);
     }
 
+    interface Opening<T> {
+        T open() throws IOException;
+    }
+
+    /** Waits out a lack of file descriptors. An open that failed for that has done nothing, and says nothing about the disk. */
+    static <T> T awaitDescriptor(Opening<T> opening) throws IOException {
+        for (boolean isFirst = true; ; isFirst = false) {
+            try {
+                return opening.open();
+            } catch (FileSystemException failure) {
+                // The JDK tells the number of the error in no other way.
+                if (!String.valueOf(failure.getReason()).startsWith("Too many open files")) {
+                    throw failure;
+                } else if (isFirst) {
+                    LOG.warn("Waiting to open {}. Raise the limit on open files.", failure.getMessage());
+                }
+                LockSupport.parkNanos(PAUSE_NANOS);
+            }
+        }
+    }
+
     private static IOException inUse() {
         return new IOException(
                 "It is in use by another Hawser server. Stop that server, or give this one a folder of its own.");
@@ -114,13 +141,17 @@ public final class FileDisk implements Disk, Closeable {
 
     /** Makes the creations, renames and deletions in a folder durable. */
     public static void sync(Path folder) throws IOException {
-        try (var channel = FileChannel.open(folder, StandardOpenOption.READ)) {
+        try (var channel = awaitDescriptor(() -> FileChannel.open(folder, StandardOpenOption.READ))) {
             channel.force(true);
         }
     }
 
     @Override
     public List<String> list() throws IOException {
+        return awaitDescriptor(this::listNow);
+    }
+
+    private List<String> listNow() throws IOException {
         try (Stream<Path> paths = Files.list(folder)) {
             return paths.filter(Files::isRegularFile)
                     .map(path -> path.getFileName().toString())
@@ -132,7 +163,7 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public File open(String name) throws IOException {
-        return new OpenFile(openPrivately(folder.resolve(name)));
+        return new OpenFile(awaitDescriptor(() -> openPrivately(folder.resolve(name))));
     }
 
     @Override

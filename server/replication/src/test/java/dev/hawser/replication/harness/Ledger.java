@@ -22,6 +22,7 @@ public final class Ledger implements StateMachine {
     private int count;
     private boolean leading;
     private boolean busy;
+    private boolean stalled;
     private int installs;
     private long roomForLog;
     private Runnable afterApply = () -> {};
@@ -49,6 +50,15 @@ public final class Ledger implements StateMachine {
     @Override
     public boolean mayCheckpoint() {
         return !busy;
+    }
+
+    public void setStalled(boolean isStalled) {
+        stalled = isStalled;
+    }
+
+    @Override
+    public boolean mayApply() {
+        return !stalled;
     }
 
     public int count() {

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.server.gateway.hub.Entries;
@@ -35,6 +36,7 @@ final class FoldedChanges {
 
     private final byte[] encoded;
     private final ByteReader log;
+    private final ChangeCursor nextChange = new ChangeCursor();
     private ByteReader entry = new ByteReader(Fields.NONE);
     private final TreeMap<Key, OfKey> byKey = new TreeMap<>();
     private @Nullable Key firstKey;
@@ -64,12 +66,14 @@ final class FoldedChanges {
     /** Does the same, but passes over the changes outside the ranges. */
     boolean fold(Piece.Room room, KeyRanges ranges) {
         while (entry.hasMore() || log.hasMore()) {
-            if (room.work <= 0) {
+            if (room.work <= 0 || !room.allows(heldBytes())) {
                 return false;
-            } else if (heldBytes() > room.mostFoldBytes) {
-                room.isFoldHeldUp = true;
-                room.work = 0;
             } else if (entry.hasMore()) {
+                int start = entry.position();
+                if (!room.allows(
+                        nextChange.moveTo(encoded, start, log.position()).end() - start)) {
+                    return false;
+                }
                 Change change = Change.read(entry);
                 room.work -= ranges.firstOutside(change.key()) == null
                         ? WORK_PER_CHANGE + sizeOf(add(change)) / BYTES_PER_WORK
@@ -104,6 +108,16 @@ final class FoldedChanges {
             firstKey = byKey.firstKey();
         }
         return firstKey;
+    }
+
+    /** Returns about how large the changes of the lowest key are. There must be one. */
+    int firstBytes() {
+        OfKey first = byKey.firstEntry().getValue();
+        int total = first.shared == null ? 0 : first.shared.length();
+        for (Change change : first.changes) {
+            total += sizeOf(change);
+        }
+        return total;
     }
 
     /** Removes the changes of the lowest key, and returns them. There must be one. */

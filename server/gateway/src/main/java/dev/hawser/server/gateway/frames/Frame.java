@@ -52,6 +52,10 @@ final class Frame {
     private long baseBytes;
     private long sentBytes;
     private @Nullable Section unsent;
+
+    /** What the last section takes in the heap, or 0 if all sessions share its bytes. */
+    private long sectionBytes;
+
     private long tailBytes;
     private boolean begun;
     private boolean bulky;
@@ -139,21 +143,25 @@ final class Frame {
         return bulky;
     }
 
-    /** Tells whether the last part stopped at a fold that was not allowed to grow. */
+    /** Tells whether the last part stopped at a fold or a section for which there was no room. */
     boolean isHeldUp() {
         return heldUp;
     }
 
-    /** Returns about how much of the heap its fold takes. Only the first piece has one. */
+    /** Returns about how much of the heap it takes for itself: the first piece's fold, and a section that was made for it alone. */
     long foldBytes() {
+        return pieceBytes() + (unsent == null ? 0 : sectionBytes);
+    }
+
+    private long pieceBytes() {
         return pieces.isEmpty() ? 0 : pieces.element().ownBytes();
     }
 
     /** Says what it keeps alive, and how much longer it is expected to, given how long it has been under way. */
     OldCopies.Claim claim(long session, long ageMicros) {
-        long ownBytes = foldBytes() + (unsent == null ? 0 : unsent.data().array().length);
         double bytesPerMicro = (sentBytes + 1.0) / (ageMicros + HANDICAP_MICROS);
         long leftBytes = Math.max(1, baseBytes + tailBytes - sentBytes);
+        long ownBytes = pieceBytes() + (unsent == null ? 0 : unsent.data().array().length);
         return new OldCopies.Claim(session, List.copyOf(versions), ownBytes, leftBytes / bytesPerMicro);
     }
 
@@ -212,6 +220,10 @@ final class Frame {
             bulky = true;
         }
         Section section = piece.nextWithin(rangesOf.apply(piece.share()), room);
+        // A collector may set twice its size aside for a large array.
+        sectionBytes = section == null || piece.shares(section)
+                ? 0
+                : 2L * section.data().array().length;
         if (section != null && piece instanceof NetChangePiece copy) {
             notePoint(copy, section);
         }

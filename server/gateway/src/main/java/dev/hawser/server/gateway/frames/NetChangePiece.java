@@ -100,7 +100,7 @@ final class NetChangePiece implements Piece {
         }
         var changes = new ByteWriter(Math.min(room.bytes, 2 * lastSectionBytes) + USUAL_EXCESS_BYTES);
         for (; !done && room.work > 0 && changes.size() < room.bytes; room.work--) {
-            done = !writeUntouched(changes, room) && !writeNextKey(changes);
+            done = !writeUntouched(changes, room) && room.allows(bytesOfNextKey()) && !writeNextKey(changes);
         }
         lastSectionBytes = changes.size();
         // Even an empty share needs its fresh or resumed copy, which replaces what the process had.
@@ -169,6 +169,9 @@ final class NetChangePiece implements Piece {
         int count = objects.countNearbyBelow(Objects.requireNonNull(lower(touched, end)));
         for (int left = count; left > 0 && out.size() < room.bytes; left--) {
             if (objects.time() > since) {
+                if (!room.allows(objects.valueBytes())) {
+                    break;
+                }
                 objects.writeAsPut(out);
             }
             hasObjects = objects.next();
@@ -176,6 +179,12 @@ final class NetChangePiece implements Piece {
             room.work--;
         }
         return count > 0;
+    }
+
+    private int bytesOfNextKey() {
+        Key key = nextKey();
+        return (hasObjects && objects.key().equals(key) ? objects.valueBytes() : 0)
+                + (key != null && key.equals(later.firstKey()) ? later.firstBytes() : 0);
     }
 
     private boolean writeNextKey(ByteWriter out) {

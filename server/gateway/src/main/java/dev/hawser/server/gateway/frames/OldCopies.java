@@ -19,7 +19,7 @@ import java.util.function.LongSupplier;
  * left loses its session. Of frames on equal links the oldest thus finishes, a quick frame is not kept out by slow ones, and one that has
  * stopped is the first to go. Frames of shares that hardly change need next to no room, however many there are.
  *
- * <p>Many folds together can fill a heap sooner than a review comes. So what they have built since their last claims has a limit of its
+ * <p>Many folds, or copies of large objects, can fill a heap sooner than a review comes. So what they have built since their last claims has a limit of its
  * own, at which they wait until frames have ended or have been reviewed.
  */
 public final class OldCopies {

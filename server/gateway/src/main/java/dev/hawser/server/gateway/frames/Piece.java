@@ -35,6 +35,11 @@ interface Piece {
     /** Passes over the keys before the next of the ranges, if it can do that without looking at each. */
     default void skipToAnyOf(KeyRanges ranges, Room room) {}
 
+    /** Tells whether a section that it has made lies in bytes that all sessions share. */
+    default boolean shares(Section section) {
+        return false;
+    }
+
     boolean isDone();
 
     /** Returns about how much of the heap it takes, apart from the window that it was made of. */
@@ -50,7 +55,7 @@ interface Piece {
         int bytes;
         int work = WORK_PER_PART;
 
-        /** A fold that takes more of the heap than this must wait. */
+        /** A fold or a section that takes more of the heap than this must wait. */
         final long mostFoldBytes;
 
         boolean isFoldHeldUp;
@@ -58,6 +63,15 @@ interface Piece {
         Room(int bytes, long mostFoldBytes) {
             this.mostFoldBytes = mostFoldBytes;
             this.bytes = bytes;
+        }
+
+        /** Tells whether the frame may build something so large for itself. If not, the part ends, and the frame waits. */
+        boolean allows(long ownBytes) {
+            if (ownBytes > mostFoldBytes) {
+                isFoldHeldUp = true;
+                work = 0;
+            }
+            return !isFoldHeldUp;
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.gateway.lane.Counts;
@@ -12,6 +13,7 @@ final class TailPiece implements Piece {
 
     private final int share;
     private final Counts counts;
+    private final byte[] encoded;
     private Entries rest;
     private boolean triedFolding;
     private @Nullable FoldedChanges folding;
@@ -20,6 +22,7 @@ final class TailPiece implements Piece {
     TailPiece(int share, Entries entries, Counts counts) {
         this.share = share;
         this.rest = entries;
+        encoded = entries.encoded().array();
         this.counts = counts;
     }
 
@@ -45,6 +48,10 @@ final class TailPiece implements Piece {
                 netChange = NetChangePiece.of(share, folding);
             }
             folding = null;
+            if (netChange == null) {
+                // The entries may need room of their own.
+                return null;
+            }
         }
         if (netChange != null) {
             return netChange.next(room);
@@ -52,6 +59,18 @@ final class TailPiece implements Piece {
         Entries head = rest.head(room.bytes);
         rest = rest.skip(head.count());
         return new Section(share, Section.Kind.ENTRIES, head.encoded());
+    }
+
+    /** A process with ranges gets a copy of the entries. */
+    @Override
+    public @Nullable Section nextWithin(KeyRanges ranges, Room room) {
+        boolean copiesEntry = !ranges.isAll() && folding == null && netChange == null;
+        return copiesEntry && !room.allows(rest.head(0).byteCount()) ? null : Piece.super.nextWithin(ranges, room);
+    }
+
+    @Override
+    public boolean shares(Section section) {
+        return section.data().array() == encoded;
     }
 
     @Override

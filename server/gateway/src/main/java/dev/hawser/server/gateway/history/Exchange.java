@@ -116,9 +116,13 @@ public final class Exchange {
     /** Sends the group's leader a question, which is made from its number, and takes the first answer. */
     public void askLeader(int group, LongFunction<Message> question, Answer<ToHistory> answer) {
         ask(new Question() {
+            /** The leader knows a repeat by its number. */
+            private @Nullable Long firstRequest;
+
             @Override
             public long ask(long request) {
-                routes.send(group, question.apply(request));
+                firstRequest = Objects.requireNonNullElse(firstRequest, request);
+                routes.send(group, question.apply(firstRequest));
                 return routes.silence().resendMicros();
             }
 

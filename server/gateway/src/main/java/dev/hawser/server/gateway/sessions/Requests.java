@@ -55,6 +55,7 @@ final class Requests {
     private final Referrals.OfSession referrals;
     private final Budget.Account account;
     private final Loop loop;
+    private final PageRoom pageRoom;
     private final boolean forAnOperator;
     private final int maxOpenShares;
     private final int wireVersion;
@@ -84,6 +85,7 @@ final class Requests {
         this.origins = origins;
         this.account = services.requests().newAccount(caller.identity());
         this.loop = services.routes().loop();
+        pageRoom = new PageRoom(services.pages(), loop);
     }
 
     void take(ToGateway message, int bytes) {
@@ -107,19 +109,27 @@ final class Requests {
             find(find, bytes + Extract.FULL_BYTES);
         } else if (message instanceof ToGateway.Keep keep) {
             keep(keep, bytes);
+        } else if (message instanceof ToGateway.ReadFeed read) {
+            int room = bytes + PageRoom.LEAST_BYTES;
+            if (admit(read.request(), room, null)) {
+                pageRoom.read(
+                        read,
+                        services.routes().clock().now(),
+                        answer(read.request(), room, caller::send),
+                        this::askHistory);
+            }
         } else if (message instanceof ToGateway.FeedRequest request) {
             int room = bytes + (request instanceof ToGateway.KeepPosition ? 0 : LARGE_REPLY_BYTES);
             if (admit(request.request(), room, null)) {
-                new FeedRequests(
-                                services.history(),
-                                caller.identity(),
-                                wireVersion,
-                                answer(request.request(), room, caller::send))
-                        .take(request);
+                askHistory(request, answer(request.request(), room, caller::send));
             }
         } else {
             throw new MalformedException("a session has only one hello");
         }
+    }
+
+    private void askHistory(ToGateway.FeedRequest request, Answer<ToProcess> answer) {
+        new FeedRequests(services.history(), caller.identity(), wireVersion, answer).take(request);
     }
 
     private void take(ToGateway.Order order, @Nullable Ticket ticket, int bytes) {

@@ -45,6 +45,7 @@ record Services(
         Budget requests,
         FullHeaps fullHeaps,
         MemoryBudget replies,
+        MemoryBudget pages,
         MemoryBudget openShares,
         Origins origins,
         Referrals referrals,

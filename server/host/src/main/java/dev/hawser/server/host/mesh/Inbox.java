@@ -29,6 +29,10 @@ final class Inbox {
         this.receiver = receiver;
     }
 
+    long queuedBytes() {
+        return queuedBytes.get();
+    }
+
     int loopIndex() {
         return loopIndex;
     }

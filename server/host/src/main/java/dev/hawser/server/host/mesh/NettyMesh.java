@@ -146,7 +146,10 @@ public final class NettyMesh implements Mesh {
 
     @Override
     public boolean isCarrying(Mailbox to) {
-        return carriedByMailbox.containsKey(to);
+        Inbox own = to.server() == self && to.kind() == Mailbox.Kind.HISTORY
+                ? inboxes.get(Tags.of(to.kind(), to.number()))
+                : null;
+        return own != null ? own.queuedBytes() >= LARGE_MESSAGE_BYTES : carriedByMailbox.containsKey(to);
     }
 
     /** Changes the number of large messages that are on their way to a mailbox. */

@@ -29,7 +29,8 @@ public final class Port implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Port.class);
     private static final int BACKLOG = 4_096;
-    private static final int PAUSE_AFTER_FAILURE_SECONDS = 1;
+    private static final int PAUSE_AFTER_FAILURE_MILLIS = 1_000;
+    private static final int PAUSE_WHEN_FULL_MILLIS = 2;
 
     /**
      * What is behind the port.
@@ -95,15 +96,30 @@ public final class Port implements AutoCloseable {
                 }
             });
             loops.get(lane).eventLoop().register(channel);
+            if (listener.config().isAutoRead() && !quota.hasRoomForSocket()) {
+                pause(PAUSE_WHEN_FULL_MILLIS);
+            }
+        }
+
+        /** Newcomers wait in the system's backlog meanwhile, where they take none of this process's files. */
+        private void pause(int millis) {
+            listener.config().setAutoRead(false);
+            listener.eventLoop().schedule(this::resume, millis, TimeUnit.MILLISECONDS);
+        }
+
+        private void resume() {
+            if (quota.hasRoomForSocket()) {
+                listener.config().setAutoRead(true);
+            } else {
+                pause(PAUSE_WHEN_FULL_MILLIS);
+            }
         }
 
         /** Pauses, as the usual cause is a lack of file descriptors, and trying again at once would spin. */
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
             LOG.warn("Cannot accept a connection: {}. Check the limit on open files.", Failures.describe(failure));
-            listener.config().setAutoRead(false);
-            context.executor()
-                    .schedule(() -> listener.config().setAutoRead(true), PAUSE_AFTER_FAILURE_SECONDS, TimeUnit.SECONDS);
+            pause(PAUSE_AFTER_FAILURE_MILLIS);
         }
     }
 }

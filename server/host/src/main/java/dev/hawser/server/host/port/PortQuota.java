@@ -9,11 +9,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Counts what the connections of one port take, so that no crowd of them can take it all. Any thread may call it. */
 final class PortQuota {
     /** Past this the oldest stranger goes. Refusing the newest would let idle sockets lock the other servers out. */
     static final int MAX_STRANGERS = 2_048;
+
+    /** So many more sockets may be on their way to a lane, or being closed. */
+    static final int SOCKETS_IN_TRANSIT = 256;
 
     private static final int HEAP_SHARE_FOR_PARTIAL_MESSAGES = 8;
     private static final long MAX_UNSENT_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -49,6 +53,14 @@ final class PortQuota {
         }
         loadByLane.incrementAndGet(best);
         return best;
+    }
+
+    /** Tells whether another socket may be accepted. The lanes close those beyond the limits, but a busy lane does so late. */
+    boolean hasRoomForSocket() {
+        return IntStream.range(0, loadByLane.length())
+                        .mapToLong(loadByLane::get)
+                        .sum()
+                < (long) maxClients + MAX_STRANGERS + SOCKETS_IN_TRANSIT;
     }
 
     void leaveLane(int lane) {

@@ -3,12 +3,14 @@ package dev.hawser.server.host.port;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.hawser.net.NettyLink;
 import dev.hawser.net.channel.Preamble;
 import dev.hawser.server.host.Endpoint;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
@@ -16,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -57,6 +60,32 @@ class PortTest {
                 socket.shutdownOutput();
                 lastWords(socket);
             }
+        }
+    }
+
+    @Test
+    void whileTheLanesAreBusyACrowdTakesOnlySoManyFiles() throws Exception {
+        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+        var lanesMayGoOn = new CompletableFuture<Boolean>();
+        server.loops.subList(1, 3).forEach(lane -> lane.execute(lanesMayGoOn::join));
+        long filesBefore = system.getOpenFileDescriptorCount();
+        List<Socket> crowd = new ArrayList<>();
+        try {
+            while (crowd.size() < 3_000) {
+                crowd.add(server.connect());
+            }
+            Thread.sleep(200);
+
+            assertThat(system.getOpenFileDescriptorCount() - filesBefore - crowd.size())
+                    .isLessThan(2_500);
+        } finally {
+            lanesMayGoOn.complete(true);
+            for (Socket socket : crowd) {
+                socket.close();
+            }
+        }
+        try (Socket later = greeted()) {
+            assertEchoes(later, new byte[10]);
         }
     }
 

@@ -14,6 +14,7 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Coverage;
@@ -92,6 +93,7 @@ public final class HistoryService {
 
     private final Map<Integer, GroupHistory> loadedGroups;
     private final List<Waiting> waiting = new ArrayList<>();
+    private final LargeAnswers largePages;
     private final Retention retention;
     private final Backfill backfill;
     private final HoldingsPoll poll;
@@ -142,6 +144,7 @@ public final class HistoryService {
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
+        largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         poll = new HoldingsPoll(loop, paths, catalog, this::send);
         lastCopy = new LastCopy(poll, catalog, loop);
@@ -429,6 +432,13 @@ public final class HistoryService {
             page = pages.read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
             trail = pages.trail();
         }
+        var question = new LargeAnswers.Question(lane, read.request());
+        if (page.records().length() >= LargeAnswers.LEAST_BYTES
+                && !largePages.admits(question, () -> attempt(() -> answer(reader)))) {
+            return;
+        }
+        // Reading is mostly a wait for the disk, so its time is not counted.
+        largePages.onSent(question, page.records().length(), loop.nowMicros());
         boolean hasNews = page.through().isAfter(read.after());
         boolean isMissing = run == null || (!hasNews && run.startTime() < history.wholeAfter());
         if (isMissing && mayBeFetched(history)) {

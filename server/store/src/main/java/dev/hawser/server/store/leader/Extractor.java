@@ -9,6 +9,7 @@ import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.shares.ObjectTable;
@@ -18,6 +19,7 @@ import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ final class Extractor {
 
     void onAsk(int server, ToGroup.AskExtract ask) {
         Mailbox lane = ToHistory.ofLane(server, ask.lane());
+        if (waiting.large().absorbsRepeat(new LargeAnswers.Question(lane, ask.request()))) {
+            return;
+        }
         if (!ask.latest() && ask.time() <= state.last()) {
             answer(lane, ask, 0);
         } else {
@@ -64,7 +69,16 @@ final class Extractor {
         }
         ShareObjects share = state.share(ask.share());
         var objects = new ByteWriter();
-        KeyRange range = cut(share.objects(), ask.selection(), objects);
+        long beganMicros = context.nowMicros();
+        var question = new LargeAnswers.Question(lane, ask.request());
+        KeyRange range = cut(
+                share.objects(),
+                ask.selection(),
+                objects,
+                () -> waiting.large().admits(question, () -> answer(lane, ask, awaited)));
+        if (range == null) {
+            return;
+        }
         Key sample = objects.size() == 0 ? sampleFor(range, share.objects()) : null;
         CollectionKey collection = objects.size() == 0 && sample == null ? CollectionKey.owning(range.from()) : null;
         for (KeyRange other : collection == null ? List.<KeyRange>of() : collection.rangesOfOtherTypes()) {
@@ -93,6 +107,7 @@ final class Extractor {
                         lane,
                         new ToHistory.Extracted(
                                 ask.request(), state.bookmark(context.group()), storeSet.getAsInt(), extract));
+        waiting.large().onSent(question, objects.size(), beganMicros);
     }
 
     private List<Prepared> writersOf(int share, KeyRange range) {
@@ -126,8 +141,10 @@ final class Extractor {
         return own != null ? own : collection.firstOfOtherType(table::firstIn);
     }
 
-    /** Writes as many of the selected objects as fit, and returns the range of which they are all. */
-    private static KeyRange cut(ObjectTable table, Selection selection, ByteWriter out) {
+    /** Writes as many of the selected objects as fit, and returns the range of which they are all, or null if that answer must wait. */
+    private static @Nullable KeyRange cut(
+            ObjectTable table, Selection selection, ByteWriter out, BooleanSupplier mayBeLarge) {
+        boolean isLarge = false;
         ObjectTable.Walk walk = table.scan(selection.range());
         KeyRange rest = selection.range();
         for (int count = 1; rest != null; count++) {
@@ -141,6 +158,12 @@ final class Extractor {
             }
             if (!walk.next()) {
                 break;
+            }
+            if (!isLarge && out.size() + walk.valueBytes() >= LargeAnswers.LEAST_BYTES) {
+                if (!mayBeLarge.getAsBoolean()) {
+                    return null;
+                }
+                isLarge = true;
             }
             walk.writeAsPut(out);
             if (count == selection.limit() || out.size() >= Extract.FULL_BYTES) {

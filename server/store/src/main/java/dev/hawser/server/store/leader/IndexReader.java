@@ -11,6 +11,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.shares.ShareObjects;
@@ -30,6 +31,7 @@ final class IndexReader {
     private static final int MAX_HITS = 25_000;
     private static final int MAX_BYTES = 8 << 20;
     private static final int SHOWN_DUPLICATES = 10;
+    private static final int FEW_HITS = 1_000;
     private static final Problem TOO_MANY = new Problem(
             Problem.Code.INVALID,
             "over 25,000 objects, or 8 MiB, have that value; index a field that tells them apart, or scan the shares");
@@ -74,6 +76,9 @@ final class IndexReader {
 
     void onAsk(int server, ToGroup.AskHolders ask) {
         Mailbox lane = ToHistory.ofLane(server, ask.lane());
+        if (waiting.large().absorbsRepeat(new LargeAnswers.Question(lane, ask.request()))) {
+            return;
+        }
         ValueIndex index = whole(ask.index());
         // All attempts that were decided before a unique index was enforced come before the batch that this waits for.
         if (index == null
@@ -113,6 +118,9 @@ final class IndexReader {
         private final long awaited;
 
         private final IntMap<ShareEntry> shares = new IntMap<>();
+        private final long beganMicros = context.nowMicros();
+        private boolean admitted;
+        private long bytes;
 
         Search(Mailbox lane, ToGroup.AskHolders ask, ValueIndex index, long awaited) {
             this.lane = lane;
@@ -150,14 +158,30 @@ final class IndexReader {
                     holder != Holders.NONE && holders.size() < most;
                     holder = index.holders().next(holder)) {
                 holders.add(holder);
+                if (holders.size() > FEW_HITS && mustWait()) {
+                    return null;
+                }
             }
-            return holders.size() > MAX_HITS ? TOO_MANY : read(holders, value, index.lastRemovalOf(hash));
+            Problem problem = holders.size() > MAX_HITS ? TOO_MANY : read(holders, value, index.lastRemovalOf(hash));
+            if (admitted) {
+                waiting.large().onSent(question(), Math.max(bytes, LargeAnswers.LEAST_BYTES), beganMicros);
+            }
+            return problem;
+        }
+
+        /** Is asked once the answer has turned out to be large. */
+        private boolean mustWait() {
+            admitted = admitted || waiting.large().admits(question(), () -> answer(lane, ask, awaited));
+            return !admitted;
+        }
+
+        private LargeAnswers.Question question() {
+            return new LargeAnswers.Question(lane, ask.request());
         }
 
         private @Nullable Problem read(List<Integer> holders, Slice value, long lastRemoval) {
             List<Hit> hits = new ArrayList<>();
             long since = lastRemoval;
-            long bytes = 0;
             for (int holder : holders) {
                 ShareEntry share = shares.get(index.holders().share(holder));
                 if (share == null) {
@@ -171,7 +195,9 @@ final class IndexReader {
                     hits.add(new Hit(share.name(), share.generation(), key, Slice.of(object)));
                     bytes += share.name().length() + key.length() + object.length;
                 }
-                if (bytes > MAX_BYTES && !isForDuplicates()) {
+                if (bytes >= LargeAnswers.LEAST_BYTES && mustWait()) {
+                    return null;
+                } else if (bytes > MAX_BYTES && !isForDuplicates()) {
                     return TOO_MANY;
                 }
             }

@@ -1,12 +1,14 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** The reads that a leader cannot answer yet. One that finds no room is dropped, and its lane repeats it. */
 final class WaitingReads {
@@ -17,12 +19,22 @@ final class WaitingReads {
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
-    private List<Read> waiting = new ArrayList<>();
+    private final LargeAnswers large;
+    private Map<LargeAnswers.Question, Read> waiting = new LinkedHashMap<>();
 
     WaitingReads(GroupContext context, GroupState state, Batcher batcher) {
         this.context = context;
         this.state = state;
         this.batcher = batcher;
+        large = new LargeAnswers(
+                context.loop(),
+                context.paths()::isCarrying,
+                context.paths().silence(),
+                () -> context.heap().roomForWork() / 2);
+    }
+
+    LargeAnswers large() {
+        return large;
     }
 
     /** Runs the read once a batch has been applied that was proposed after this call, and that has reached the time. */
@@ -42,7 +54,7 @@ final class WaitingReads {
         if (writer.isParked()) {
             context.courier().send(lane, new ToHistory.Unreadable(request, ToHistory.Unreadable.IN_DOUBT));
         } else if (waiting.size() < MAX_WAITING) {
-            waiting.add(new Read(writer, lane, request, retry));
+            waiting.putIfAbsent(new LargeAnswers.Question(lane, request), new Read(writer, lane, request, retry));
         }
     }
 
@@ -50,8 +62,8 @@ final class WaitingReads {
         if (waiting.isEmpty()) {
             return;
         }
-        List<Read> reads = waiting;
-        waiting = new ArrayList<>();
+        Collection<Read> reads = waiting.values();
+        waiting = new LinkedHashMap<>();
         for (Read read : reads) {
             if (state.undecided().get(read.writer.id()) == null) {
                 read.retry.run();
