@@ -12,4 +12,4 @@ Reports: a tester. Harm: lost data. State: fixed.
 
 **Cost.** One more round trip for a transaction with blind writes to an unopened share, and a fetch for each record that it writes.
 
-**Test.** `EveryPathTest`.
+**Test.** `EveryPathTest`. [A race with a large whole number](a-racing-float-rounds-a-large-whole-double.md) is another bug.

@@ -1,6 +1,6 @@
 # An outage of the gateways ends a live holder's lease
 
-Reports: none. Harm: broken promise. State: fixed.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of stress.
 
@@ -12,4 +12,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** Once a second a leader sends about 25 bytes for each lease to every server. That takes two new messages in version 9 of the cluster's format. Until then the leader goes by the gateways' heartbeats. A lease ends a tick later, after its last poll.
 
-**Test.** `LeaseTest.anOutageOfTheGatewaysDoesNotEndIt`, which failed before the fix, and `LeasesUnderFaultsTest`.
+**What is left.** Silence counts while any gateway listens, even one that the holder cannot reach. The other servers then get the same messages whether the holder has lost its only gateway or has died with it, as on one machine. They must end the lease in the second case, and so they end it in the first. The holder is fenced.
+
+**Test.** `LeaseTest.anOutageOfTheGatewaysDoesNotEndIt`, which failed before the fix, and `LeasesUnderFaultsTest`. `LeaseTest.norDoesAnOutageOfTheOnlyGatewayThatItsHolderCanReach` is expected to fail.
+
+**For users.** A running holder loses its lease in an outage of the only gateways that it can reach, if another gateway still serves.

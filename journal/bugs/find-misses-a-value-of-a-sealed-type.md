@@ -1,6 +1,6 @@
 # `find` misses an entry whose indexed field has a sealed type
 
-Reports: 51. Harm: wrong answer. State: fixed.
+Reports: 51. Harm: wrong answer. State: partly fixed.
 
 **Found by** the tester of the Java client.
 
@@ -10,6 +10,10 @@ Reports: 51. Harm: wrong answer. State: fixed.
 
 **Fix.** The library cannot know whether the field is declared as the record or as its interface. So it asks for both forms at once, and gives the matches with `$type` if there are any.
 
-**Cost.** Such a lookup takes two requests. If one index covers fields of both declarations, it gives only those of the interface.
+**Cost.** Such a lookup takes two requests.
 
-**Test.** `SoughtValuesTest`.
+**What is left.** If one index covers fields of both declarations, it gives only those of the interface. Joining the two answers would mix two moments, so one request would have to carry both forms.
+
+**Test.** `SoughtValuesTest`. Its `alsoIfOneIndexCoversFieldsOfBothDeclarations` is expected to fail.
+
+**For users.** If an indexed field is declared as a sealed interface in some entries and as its record in others, Java's `find` can miss the second kind.

@@ -1,6 +1,6 @@
 # Java listed a time key that it could not get
 
-Reports: a tester. Harm: wrong answer. State: fixed.
+Reports: a tester. Harm: wrong answer. State: partly fixed.
 
 **Found by** the tester of public reports.
 
@@ -12,4 +12,8 @@ Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Cost.** A miss on a time key looks at up to four more keys. In a share that is not open, those are fetched.
 
-**Test.** `KeyTypesTest.aTimeThatAnotherLanguageHasSpelledItsOwnWayIsNeitherListedNorMissed`.
+**What is left.** A miss tries only those spellings. Java parses others too, such as an instant with an offset, and there are too many to try. Listing such a key throws, but a `get` misses it, and a `put` books its time again.
+
+**Test.** `KeyTypesTest.aTimeThatAnotherLanguageHasSpelledItsOwnWayIsNeitherListedNorMissed`. `anInstantThatIsSpelledWithAnOffsetIsNotBookedAgain` is expected to fail.
+
+**For users.** Java's `get` and `put` miss a time key that another language has stored in a rarer spelling, such as an instant with `+00:00` for `Z`.

@@ -102,6 +102,18 @@ test('an outcome that does not come holds the queries back for a second at most,
   expect(views.at(-1)).toEqual({ count: 1, queued: ['a'], note: 'a', loaded: ['a', 'b'] });
 });
 
+// journal/bugs/pending-writes-vanish-though-they-commit.md
+test.fails("a pending write stays though its outcome comes over a second after another's catch-up", async () => {
+  const { gateway, views, book } = await booking();
+  await book('a');
+
+  await gateway.netChange(1, putSlot('note', 'b'));
+  await gateway.endFrame(102);
+  await gateway.endFrame(1_000_103);
+
+  expect(views.at(-1)).toEqual({ count: 1, queued: ['a'], note: 'a', loaded: ['a'] });
+});
+
 // journal/bugs/a-body-reads-another-transactions-pending-write.md
 test("a body runs only for its attempts, and never reads another's pending write", async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();

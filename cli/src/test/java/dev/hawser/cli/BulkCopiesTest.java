@@ -34,6 +34,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What exports, imports and restores make of leases, references and the keys of queues. */
 class BulkCopiesTest {
@@ -146,6 +147,33 @@ class BulkCopiesTest {
             assertThat(hawser("export", "-c", other.addresses(), "dead/*").succeeded())
                     .isEqualTo(before)
                     .containsOnlyOnce("deleted");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-share-restore-revives-a-dead-reference.md",
+            withExceptions = AssertionError.class)
+    void aReferenceOutOfTheRestoredSharesLeadsToNoObjectOfAnUnrelatedCluster() throws Exception {
+        refer("live/yard", "ours", "live/call");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(1)) {
+            Hawser there = other.connect();
+            // Clusters that have deleted equally many shares give out the same generation.
+            while (generationOf(there.create("live/call")) < generationOf(hawser.open("live/call"))) {
+                there.delete("live/call");
+            }
+            SharedMap<String, String> ships = there.open("live/call").map("ships", String.class);
+            there.run(tx -> ships.put(tx, "ship", "unrelated"));
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "live/yard")
+                    .succeeded();
+
+            SharedMap<String, Slot> slots = there.open("live/yard").map("slots", Slot.class);
+            assertThat(there.fetchAsync(now -> String.valueOf(
+                                    slots.require(now, "ours").ship().get(now)))
+                            .exceptionally(Throwable::toString)
+                            .join())
+                    .isNotEqualTo("unrelated");
         }
     }
 

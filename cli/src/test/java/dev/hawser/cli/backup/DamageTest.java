@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a file is named. Only a log's unfinished last record passes. */
 class DamageTest {
@@ -37,14 +38,27 @@ class DamageTest {
 
     @Test
     void aFlippedLengthIsNamedInALogOfFormat3Too() throws IOException {
-        var saved = new BackupFolder(Path.of("src/test/saved/backup-3/sample.continuous"));
-        Files.copy(saved.base(1), files.base(1));
-        Files.copy(saved.log(1), files.log(1));
+        copyFormat3();
         assertThat(lastTime()).isPositive();
 
         for (int start : recordStarts()) {
             assertThatFlipsAreNamed(files.log(1), start, start + Integer.BYTES);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-flipped-bit-shortens-a-continuous-backup.md",
+            withExceptions = AssertionError.class)
+    void alsoIfItsRecordHasASecondFlaw() throws IOException {
+        copyFormat3();
+        List<Integer> starts = recordStarts();
+        byte[] log = Files.readAllBytes(files.log(1));
+        log[starts.get(1) + 1] ^= 1;
+        log[starts.get(2) - 1] ^= 1;
+        Files.write(files.log(1), log);
+
+        assertThat(lastTime()).isEqualTo(NAMED_FAULT);
     }
 
     @Test
@@ -62,6 +76,12 @@ class DamageTest {
             truncate(files.base(1), length);
             assertThat(lastTime()).isEqualTo(NAMED_FAULT);
         }
+    }
+
+    private void copyFormat3() throws IOException {
+        var saved = new BackupFolder(Path.of("src/test/saved/backup-3/sample.continuous"));
+        Files.copy(saved.base(1), files.base(1));
+        Files.copy(saved.log(1), files.log(1));
     }
 
     private void fill() throws IOException {

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A table is read as it was meant, or refused. In these tables ~ ends a line, ^ is a byte-order mark, and > a tab. */
@@ -81,6 +82,16 @@ class CsvTest {
             """)
     void aTableThatLeavesNoDoubtNeedsNoOption(String name, String table, String expected) throws IOException {
         assertEntries(read(name, table, null), expected);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/an-import-misreads-numbers-in-csv.md", withExceptions = AssertionError.class)
+    void versionsThatAllHaveTwoDecimalsKeepTheirLastZero() throws IOException {
+        assertThat(read("t.csv", "key,v~a,1.10~b,1.11", null)
+                        .get(0)
+                        .at("/value/v")
+                        .toString())
+                .contains("1.10");
     }
 
     @Test

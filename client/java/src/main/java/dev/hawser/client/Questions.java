@@ -200,7 +200,7 @@ final class Questions {
                         found.hits().stream().<Match>map(StoredMatch::new).toList());
     }
 
-    /** Gives the matches of the first form that has any. The field of an index has one type, and so one of the forms. */
+    /** Gives the matches of the first form that has any. Answers of several moments are not joined. */
     CompletableFuture<List<Match>> lookUpAny(String index, List<byte[]> forms) {
         return forms.stream()
                 .map(form -> lookUp(index, form))

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What has been stored is found by the input that stored it. */
 class SoughtValuesTest {
@@ -51,6 +52,25 @@ class SoughtValuesTest {
 
         assertThat(hawser.find(field, new Slot(1))).hasSize(1);
         assertThat(hawser.findAsync(field, new Slot(1)).join()).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/find-misses-a-value-of-a-sealed-type.md",
+            withExceptions = AssertionError.class)
+    void alsoIfOneIndexCoversFieldsOfBothDeclarations() throws Exception {
+        record Anywhere(Place place) {}
+        record Stacked(Slot place) {}
+        var boxes = hawser.create("both/port").map("boxes", Anywhere.class);
+        var stacked = hawser.create("both/yard").map("boxes", Stacked.class);
+        hawser.run(tx -> {
+            boxes.put(tx, "a", new Anywhere(new Slot(1)));
+            stacked.put(tx, "b", new Stacked(new Slot(1)));
+        });
+        hawser.admin(
+                "create-index", "{\"name\":\"both\",\"pattern\":\"both/*\",\"map\":\"boxes\",\"field\":\"place\"}");
+
+        assertThat(hawser.find("both", new Slot(1))).hasSize(2);
     }
 
     @Test

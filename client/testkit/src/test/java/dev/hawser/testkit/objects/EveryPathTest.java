@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An older program's writes mean the same in an open share, in a range and in a share that is not open, and lose nothing of a newer one's. */
 class EveryPathTest extends TwoProcesses {
@@ -138,6 +139,24 @@ class EveryPathTest extends TwoProcesses {
 
             assertThat(recordsIn(yard, write)).as(write).containsExactly(exact);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-racing-float-rounds-a-large-whole-double.md",
+            withExceptions = AssertionError.class)
+    void andTheDigitsOfAWholeNumberThatNoFloatHolds() throws Exception {
+        record Wide(@Identity String number, double grams) {}
+        record Narrow(@Identity String number, float grams) {}
+        var exact = new Wide("A", (1 << 24) + 1);
+        SharedMap<String, Wide> newer = yard.map("boxes", Wide.class);
+        Consumer<Transaction> putRounded =
+                tx -> yard.map("boxes", Narrow.class).put(tx, "a", new Narrow("A", (float) exact.grams()));
+        us.run(putRounded);
+
+        race(putRounded, tx -> newer.put(tx, "a", exact));
+
+        assertThat(newer.get(us.snapshot(), "a")).isEqualTo(exact);
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map or set has one type of key, and every way to use it with another throws. */
 class KeyTypesTest extends TwoProcesses {
@@ -65,6 +66,22 @@ class KeyTypesTest extends TwoProcesses {
             assertWrong(() -> us.run(put(yard, "jobs", 7L).andThen(put(yard, "jobs", "7"))));
             assertWrong(() -> stranger.run(put(remote, "jobs", 7L).andThen(put(remote, "jobs", "7"))));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/two-programs-give-a-map-two-types-of-key.md",
+            withExceptions = AssertionError.class)
+    void norWithTwoRecords() {
+        assertWrong(() -> us.run(put(yard, "slots", SLOT).andThen(put(yard, "slots", new Bay(12, 3)))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/two-programs-give-a-map-two-types-of-key.md",
+            withExceptions = AssertionError.class)
+    void ofTwoRecordsThatRaceForAnEmptyMapOnlyOneWins() {
+        assertWrong(() -> race(put(yard, "slots", SLOT), put(yard, "slots", new Bay(12, 3))));
     }
 
     @Test
@@ -141,6 +158,21 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
+            withExceptions = AssertionError.class)
+    void norDoesItThenLookEmpty() throws Exception {
+        try (Hawser mistaken = cluster.connect()) {
+            Share part = mistaken.open(yard.name(), Range.of("slots", new Bay(12, 0), new Bay(13, 0)), Range.of("log"));
+            us.run(put(yard, "slots", SLOT));
+            // Its own commit brings its view past ours.
+            mistaken.run(put(part, "log", "later"));
+
+            assertWrong(() -> part.map("slots", Bay.class, String.class).get(mistaken.snapshot(), new Bay(12, 3)));
+        }
+    }
+
+    @Test
     void aFirstKeyThatThisVersionCannotBuildLeavesTheOthersUsable() throws Exception {
         enum Zone {
             EXPORT
@@ -182,6 +214,16 @@ class KeyTypesTest extends TwoProcesses {
             assertThatThrownBy(() -> stranger.run(put(remote, name, key))).hasMessageContaining(odd);
             assertThatThrownBy(() -> stranger.fetch(now -> times.get(now, key))).hasMessageContaining(odd);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/java-lists-a-time-key-that-it-cannot-get.md",
+            withExceptions = AssertionError.class)
+    void anInstantThatIsSpelledWithAnOffsetIsNotBookedAgain() throws Exception {
+        us.run(put(yard, "calls", "2027-01-05T12:00:00+00:00").andThen(put(yard, "calls", Instant.EPOCH)));
+
+        assertWrong(() -> us.run(put(yard, "calls", Instant.parse("2027-01-05T12:00:00Z"))));
     }
 
     @Test

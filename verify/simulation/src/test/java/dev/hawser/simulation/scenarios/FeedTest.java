@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer misses nothing that is retained, and is told of all that is not. */
 class FeedTest extends FeedStory {
@@ -377,6 +378,28 @@ class FeedTest extends FeedStory {
         feed.seek(kept);
         assertThat(next(feed).commits()).hasSize(3);
         assertThatThrownBy(() -> next(feed)).isInstanceOf(NotRetainedException.class);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-lost-consumer-starts-anew.md", withExceptions = AssertionError.class)
+    void alsoIfItReturnsOnlyAfterTheGapHasExpired() {
+        restartWith(new HistorySettings(Micros.ofSeconds(10), 1 << 30));
+        SimulatedClient client = story.connect();
+        story.passMillis(2_000);
+        story.cluster.server(1).kill();
+        story.passMillis(3_000);
+        open(client, "lost");
+        write(client, 5, 10);
+        client.process().kill();
+        recover(1);
+        story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
+        SimulatedClient successor = story.connect();
+        for (int seconds = 0; seconds < 30; seconds++) {
+            write(successor, 1, 10);
+            story.passMillis(1_000);
+        }
+
+        assertThatThrownBy(() -> next(open(successor, "lost"))).isInstanceOf(NotRetainedException.class);
     }
 
     @Test

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two controllers want one crane. */
 class LeaseTest {
@@ -286,6 +287,32 @@ class LeaseTest {
         story.passMillis(15_000);
 
         assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/an-outage-ends-a-live-holders-lease.md",
+            withExceptions = AssertionError.class)
+    void norDoesAnOutageOfTheOnlyGatewayThatItsHolderCanReach() {
+        var story = new Scenario(Shape.plain(3, 3, 1).withGatewaysOnStores());
+        var holder = new Controller(story);
+        story.cluster
+                .network()
+                .partition(
+                        holder.client.name()::equals,
+                        host -> !host.equals(story.gateway().host()));
+        story.passMillis(10_000);
+        assertThat(holder.tryAcquire()).isTrue();
+        story.passMillis(6_000);
+
+        story.gateway().kill();
+        story.passMillis(30_000);
+        story.gateway().start();
+        story.passMillis(15_000);
+
+        assertThat(holder.commit(holder.lease::isHeld))
+                .as("held after the outage")
+                .isTrue();
     }
 
     @ParameterizedTest
