@@ -13,7 +13,7 @@ In an open share the client looks at its copy. In one that is not open, a Java r
 The leader denies a write as a conflict in two cases:
 
 - It is the first to its map or set, and a key of another type has been written since its snapshot.
-- It patches an object that has been written since its snapshot, and one of its values looks like a stored one without its digits, scale or null.
+- It patches an object that has been written since its snapshot, and one of its values looks like a stored one without its digits or scale. In a put, a default in place of a stored null counts too.
 
 A fetch that finds a collection empty waits for a prepared attempt that could still fill it at or before the snapshot. Neither side would see that one otherwise.
 

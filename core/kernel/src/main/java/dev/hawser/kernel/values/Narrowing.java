@@ -4,7 +4,9 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.NavigableMap;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Recognises a value that may be a stored one as a program with a narrower type has read it: without some digits, its scale or its null. */
 public final class Narrowing {
@@ -13,37 +15,60 @@ public final class Narrowing {
 
     private Narrowing() {}
 
-    /** Tells whether the patch gives some field of the object such a value. */
-    public static boolean mayBeIn(byte[] patch, byte[] object) {
+    /**
+     * Tells whether the patch gives some field of the object such a value.
+     *
+     * @param isWhole whether it is a whole record, which has defaults in the fields that its program has left alone. An update names only those
+     *     that it means to change, so its false or zero is no copy of a null
+     */
+    public static boolean mayBeIn(byte[] patch, boolean isWhole, byte[] object) {
         NavigableMap<byte[], byte[]> stored = Values.toPairs(Tag.RECORD, Slice.of(Tag.RECORD.with(object)));
         for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
             byte[] old = stored.get(in.readBytes());
             Slice written = in.readSlice();
-            if (old != null && !Values.same(Slice.of(old), written) && narrows(Slice.of(old), written)) {
+            if (old != null && !Values.same(Slice.of(old), written) && narrows(Slice.of(old), written, isWhole)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean narrows(Slice stored, Slice written) {
+    private static boolean narrows(Slice stored, Slice written, boolean isWhole) {
         try {
             return switch (Tag.of(stored)) {
-                case NULL -> written.length() == 0 || Tag.FALSE.marks(written) || isRounded(0, written);
-                case FLOAT -> isRounded(Values.toDouble(stored), written);
-                // A BigDecimal would take quadratic time for a long text.
-                case DECIMAL ->
-                    isBinary(written)
-                            && isRounded(Double.parseDouble(Values.text(Tag.DECIMAL.payload(stored))), written);
-                case LIST, SET, MAP ->
-                    hasAny(stored, Narrowing::isWide, 0)
-                            && hasAny(written, Narrowing::isBinary, 0)
-                            && !hasAny(written, Narrowing::isWide, 0);
+                case NULL -> isWhole && (written.length() == 0 || Tag.FALSE.marks(written) || isRounded(0, written));
+                case FLOAT, DECIMAL -> isBinary(written) && isRounded(numberIn(stored), written);
+                case LIST, SET, MAP -> hasRoundedCopy(stored, written);
                 default -> false;
             };
         } catch (MalformedException | NumberFormatException unreadable) {
             return false;
         }
+    }
+
+    private static boolean hasRoundedCopy(Slice stored, Slice written) {
+        if (leavesOf(written, 0).anyMatch(Narrowing::isWide)) {
+            return false;
+        }
+        Set<Float> numbers = leavesOf(written, 0)
+                .filter(Narrowing::isBinary)
+                .map(Narrowing::floatIn)
+                .collect(Collectors.toSet());
+        return leavesOf(stored, 0)
+                .filter(Narrowing::isWide)
+                .map(Narrowing::floatIn)
+                .anyMatch(numbers::contains);
+    }
+
+    private static float floatIn(Slice value) {
+        return (float) numberIn(value);
+    }
+
+    private static double numberIn(Slice value) {
+        // A BigDecimal would take quadratic time for a long text.
+        return Tag.DECIMAL.marks(value)
+                ? Double.parseDouble(Values.text(Tag.DECIMAL.payload(value)))
+                : Values.toDouble(value);
     }
 
     private static boolean isRounded(double exact, Slice written) {
@@ -60,10 +85,10 @@ public final class Narrowing {
                         && Double.compare(Values.toDouble(value), (float) Values.toDouble(value)) != 0);
     }
 
-    private static boolean hasAny(Slice value, Predicate<Slice> test, int depth) {
+    private static Stream<Slice> leavesOf(Slice value, int depth) {
         boolean isCollection = Tag.LIST.marks(value) || Tag.SET.marks(value) || Tag.MAP.marks(value);
         return (isCollection && depth < MAX_DEPTH)
-                ? Values.toParts(Tag.of(value), value).stream().anyMatch(part -> hasAny(part, test, depth + 1))
-                : test.test(value);
+                ? Values.toParts(Tag.of(value), value).stream().flatMap(part -> leavesOf(part, depth + 1))
+                : Stream.of(value);
     }
 }

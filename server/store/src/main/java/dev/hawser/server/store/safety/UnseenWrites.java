@@ -108,7 +108,7 @@ final class UnseenWrites {
             return false;
         }
         byte[] object = decided.share(share).objectAt(write.key());
-        return object != null && Narrowing.mayBeIn(write.carriedFields(), object);
+        return object != null && Narrowing.mayBeIn(write.carriedFields(), write instanceof Write.Replace, object);
     }
 
     private @Nullable Obstacle otherKeyTypeIn(int share, CollectionKey collection, Key key, long snapshot) {

@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -69,6 +74,34 @@ class UnseenWritesTest {
         KEYS.forEach(key -> group.commit(group.attempt(put(key))));
 
         assertThat(keysIn(group.state())).isEqualTo(KEYS);
+    }
+
+    @Test
+    void onlyWhatMayBeACopyOfALaterValueConflicts() {
+        Key key = KEYS.get(0);
+        byte[] exact = position(0.1, 2.5);
+        byte[] unset = Fields.of("held", Values.NULL);
+        byte[] notHeld = Fields.of("held", Values.ofBoolean(false));
+
+        assertThat(passesAfter(exact, new Write.PatchIfPresent(key, position(1, 2.5))))
+                .isTrue();
+        assertThat(passesAfter(exact, new Write.PatchIfPresent(key, position(0.1f, 3))))
+                .isFalse();
+        assertThat(passesAfter(unset, new Write.PatchIfPresent(key, notHeld))).isTrue();
+        assertThat(passesAfter(unset, new Write.Replace(key, notHeld))).isFalse();
+    }
+
+    private static byte[] position(double x, double y) {
+        return Fields.of("position", Values.ofParts(Tag.LIST, List.of(Values.ofDouble(x), Values.ofDouble(y))));
+    }
+
+    /** Tells whether the write commits though the object is stored after its snapshot. */
+    private static boolean passesAfter(byte[] object, Write write) {
+        var group = new ScriptedGroup();
+        Attempt blind = group.attempt(write);
+        group.commit(group.attempt(new Change.Put(write.key(), object)));
+        group.commit(blind);
+        return !Arrays.equals(group.state().share(SHARE).objectAt(write.key()), object);
     }
 
     private static List<Key> keysIn(GroupState state) {
