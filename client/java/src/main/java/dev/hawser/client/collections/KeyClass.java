@@ -84,7 +84,7 @@ final class KeyClass<K> {
         return stored() == KeyType.TUPLE || scalars.get(0).form() != Form.ANY;
     }
 
-    /** The check builds no key, since a constant that this version lacks, or a value that it rejects, is no sign of another type. */
+    /** The check builds no key, since a constant that this version lacks, or a value or spelling that it rejects, is no sign of another type. */
     KeyTypeCheck checkFor(CollectionKey collection) {
         return new KeyTypeCheck(
                 collection, hasOwnForm() ? sample -> explaining(sample, () -> partsOf(collection, sample)) : null);
@@ -243,7 +243,14 @@ final class KeyClass<K> {
 
         @Override
         public Object join(Iterator<?> parts) {
-            return fromPart.apply(parts.next());
+            Object part = parts.next();
+            Object key = fromPart.apply(part);
+            Object own = form == Form.ANY ? part : toPart.apply(key);
+            if (!own.equals(part)) {
+                throw new IllegalArgumentException("Its writer must spell that as " + own
+                        + ". To move the entry, open its collection with strings for times.");
+            }
+            return key;
         }
 
         @Override
@@ -258,10 +265,8 @@ final class KeyClass<K> {
                 throw new IllegalArgumentException(
                         "It has the " + found + " " + part + " where " + stored + " belongs.");
             }
-            Object own = form == Form.ANY ? part : toPart.apply(fromPart.apply(part));
-            if (!own.equals(part)) {
-                throw new IllegalArgumentException("Its writer must spell that as " + own
-                        + ". To move the entry, open its collection with strings for times.");
+            if (form != Form.ANY) {
+                var unused = fromPart.apply(part);
             }
         }
     }

@@ -200,6 +200,21 @@ class KeyTypesTest extends TwoProcesses {
         assertNamed("2027-01-05T12:00:00.000Z", noon, Instant.EPOCH);
     }
 
+    @Test
+    void aFirstKeyInAnotherSpellingBlocksNoOther() throws Exception {
+        LocalDateTime later = LocalDateTime.of(2027, 1, 6, 10, 0);
+        us.run(put(yard, "times", "2027-01-05T10:00:00"));
+
+        us.run(put(yard, "times", later));
+        try (Hawser stranger = cluster.connect()) {
+            stranger.run(put(stranger.remote(yard.name()), "times", later.plusDays(1)));
+        }
+
+        SharedMap<Object, String> times = mapFor(yard, "times", later);
+        assertThat(us.<Integer>transact(tx -> times.scan(tx, later, null, 5).size()))
+                .isEqualTo(2);
+    }
+
     private void assertNamed(String odd, Object key, Object earlier) throws Exception {
         String name = key.getClass().getSimpleName();
         SharedMap<Object, String> times = mapFor(yard, name, key);
