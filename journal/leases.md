@@ -24,7 +24,7 @@ In 0.4.0 nothing tied the entry to its note, so [the end of a lease deleted anot
 | Refuse the other write | It needs a new denial in three clients, and takes an operator's way to break a lease |
 | The leader adds the note's delete to any other writer's attempt | **Chosen.** It is one rule for all clients and releases, it changes no format, and fencing stays an ordinary read |
 
-The holder's own attempt is known by its read of the note, which clients of 0.4.0 already make. A rival reads the note too, so it adds a guard to say that the note was not its own.
+The holder's own attempt is known by a guard on the note's token. A read of the note, which is all that clients of 0.4.0 make, [proves nothing](bugs/a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md).
 
 ## Who counts silence
 

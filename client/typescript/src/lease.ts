@@ -6,6 +6,7 @@ import { bytesOfKey } from './kernel/keys.js';
 import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
 import { Draft, type Transaction } from './transaction/draft.js';
 import { describeKey, KEY_CODECS, LEASE_NOTES } from './values/collection-keys.js';
+import { encodeObject } from './values/objects.js';
 import { ShareIdentity } from './view/share-identity.js';
 import type { ReadContext } from './view/snapshot.js';
 import { bytesToHex } from '@noble/hashes/utils.js';
@@ -28,6 +29,7 @@ export class Lease<V> extends Handle {
   readonly #token = crypto.getRandomValues(new BigInt64Array(1))[0]!;
   readonly #keeper: LeaseKeeper;
   readonly #kept: KeptLease;
+  readonly #shownTo = new WeakSet<object>();
 
   /** @internal */
   constructor(
@@ -69,17 +71,18 @@ export class Lease<V> extends Handle {
 
   isHeld(context: ReadContext): boolean {
     const note = this.#map.has(context, this.#key) ? this.#notes.get(context, this.#noteKey) : undefined;
-    if (note === undefined) return false;
-    if (BigInt(note.token) === this.#token) return true;
-    if (context instanceof Draft) this.#disown(context);
-    return false;
+    const isOwn = note !== undefined && BigInt(note.token) === this.#token;
+    if (isOwn && context instanceof Draft) this.#showToken(context);
+    return isOwn;
   }
 
-  /** The leader takes a transaction that has read a note for its holder's, unless it also guards the note. */
-  #disown(tx: Transaction): void {
+  /** The leader ends the lease with any write of its entry that comes without the token. */
+  #showToken(tx: Transaction): void {
     const { share, note } = this.#kept;
     const writer = tx.writer(share.name, share);
-    if (writer.writesTo(note).length === 0) writer.guard({ kind: 'presence', key: note, present: true });
+    if (this.#shownTo.has(writer) || writer.writesTo(note).length > 0) return;
+    this.#shownTo.add(writer);
+    writer.guard({ kind: 'matches', key: note, fields: encodeObject({ token: this.#token }) });
   }
 
   /** Lets the transaction commit only while this lease is held, and otherwise throws a `LeaseLostError`. */

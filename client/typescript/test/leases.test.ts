@@ -56,6 +56,21 @@ test("a rival's put ends the lease, and outlasts its holder", async () => {
   expect(await second.hawser.transact((tx) => second.controllers.get(tx, 'QC1'))).toBe('forced');
 });
 
+test("a holder's new value keeps the lease, and a put after a look at its note ends it", async () => {
+  const [first, second] = [await controller('leases/looked'), await controller('leases/looked')];
+  const notes = (await second.hawser.open('leases/looked')).map('$leases');
+  const isHeld = () => first.hawser.transact((tx) => first.lease.isHeld(tx));
+  for (const value of ['idle', 'busy']) await first.hawser.transact((tx) => first.lease.acquire(tx, value));
+  expect(await isHeld()).toBe(true);
+
+  await second.hawser.transact((tx) => {
+    for (const key of notes.keys(tx)) notes.get(tx, key);
+    second.controllers.put(tx, 'QC1', 'blocked');
+  });
+
+  expect(await isHeld()).toBe(false);
+});
+
 // journal/bugs/a-hidden-tab-loses-its-leases.md
 test('a page whose timer has stopped keeps its lease', async () => {
   const { hawser, controllers } = await controller('leases/hidden');

@@ -130,18 +130,17 @@ final class Leases {
         @Override
         public boolean isHeld(ReadContext context) {
             ShareReader share = share(context);
-            byte[] found = share.get(note.entry()) == null ? null : share.get(note.key());
-            boolean isOwn = Arrays.equals(found, note.object());
-            if (found != null && !isOwn && context instanceof Transaction tx) {
-                disown(Raw.writer(tx, entry.target().asRemote()));
+            boolean isOwn = share.get(note.entry()) != null && Arrays.equals(share.get(note.key()), note.object());
+            if (isOwn && context instanceof Transaction tx) {
+                showToken(Raw.writer(tx, entry.target().asRemote()));
             }
             return isOwn;
         }
 
-        /** The leader takes a transaction that has read a note for its holder's, unless it also guards the note. */
-        private void disown(ShareWriter share) {
+        /** The leader ends the lease with any write of its entry that comes without the token. */
+        private void showToken(ShareWriter share) {
             if (share.writesTo(note.key()).isEmpty()) {
-                share.guard(new Guard.Presence(note.key(), true));
+                share.guardOnce(new Guard.Matches(note.key(), note.object()));
             }
         }
 

@@ -17,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -32,6 +34,7 @@ public final class ShareWriter implements ShareReader {
     private final RunScope run;
     private final ReadSet reads;
     private List<Guard> guards = List.of();
+    private Set<Key> guardedOnce = Set.of();
     private Map<Key, Predicate<byte[]>> conditions = Map.of();
     private final List<Write> writes = new ArrayList<>(4);
     private final KeyTable writtenKeys = new KeyTable();
@@ -288,6 +291,14 @@ public final class ShareWriter implements ShareReader {
         base.requireOpen(guard.key());
         guards = guards.isEmpty() ? new ArrayList<>() : guards;
         guards.add(guard);
+    }
+
+    /** Adds a guard that a body may ask for any number of times, unless its key has been given one in this way. */
+    public void guardOnce(Guard guard) {
+        guardedOnce = guardedOnce.isEmpty() ? new HashSet<>() : guardedOnce;
+        if (guardedOnce.add(guard.key())) {
+            guard(guard);
+        }
     }
 
     /** Adds a guard that stands for a condition on the object as the program reads it. Should the leader deny it, the condition decides. */

@@ -40,6 +40,10 @@ public record LeaseNote(Key entry, long token, long ttlMillis) {
         }
     }
 
+    public static boolean namesAHolder(byte[] fields) {
+        return Fields.find(fields, "token") != null;
+    }
+
     /** Returns the key of an entry's note, or null if the entry's key is too long to have one. */
     public static @Nullable Key keyFor(Key entry) {
         return entry.length() > MAX_ENTRY_BYTES ? null : keyOf(entry);

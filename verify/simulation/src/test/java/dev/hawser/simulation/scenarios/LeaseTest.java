@@ -33,6 +33,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two controllers want one crane. */
 class LeaseTest {
+    record Note(long token, long ttlMs) {}
+
     private static final class Controller {
         final Scenario story;
         final SimulatedClient client;
@@ -167,16 +169,23 @@ class LeaseTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, blind", "1, forced", "2, wide"})
+    @CsvSource({"1, blind", "1, forced", "1, afterALook", "2, wide"})
     void itsEndSparesAnotherWritersValue(int groups, String how) {
         var story = new Scenario(3, 3, groups);
         var holder = new Controller(story);
         var other = new Controller(story);
         assertThat(holder.tryAcquire()).isTrue();
+        story.passMillis(200);
+        var notes = other.client.share("share0").map("$leases", Note.class);
+        String note = notes.keys(other.client.hawser().snapshot()).get(0);
 
         other.run(tx -> {
             if (how.equals("forced")) {
                 other.lease.tryAcquire(tx, "rival");
+            } else if (how.equals("afterALook")) {
+                // A failed tryAcquire of 0.4.0 makes these two reads.
+                assertThat(other.cranes.get(tx, "QC1")).isNotNull();
+                assertThat(notes.get(tx, note)).isNotNull();
             } else if (how.equals("wide")) {
                 other.client.share("share1").counter("blocks").add(tx, 1);
             }

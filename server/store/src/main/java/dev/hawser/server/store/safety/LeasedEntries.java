@@ -4,8 +4,8 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.server.peers.PlainAttempts;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Ends a lease in the very commit in which somebody else writes its entry, by adding the delete of its {@link LeaseNote} to the attempt.
  * So an entry that has a note is always the holder's, whichever client or release has written to the map.
  *
- * <p>An attempt is the holder's if it writes the note, or has read it. A client that finds another's note there also guards it, which
- * takes that back. A delete of the entry ends the lease whoever makes it.
+ * <p>An attempt is the holder's only if it writes the note, or guards the note's token. A read of the note proves nothing, as anybody may
+ * look. A delete of the entry ends the lease whoever makes it.
  */
 final class LeasedEntries {
     private static final byte[] PREFIX = LeaseNote.KEYS.from().bytes();
@@ -92,12 +92,13 @@ final class LeasedEntries {
 
     private Set<Key> notesBrokenBy(Part part) {
         Set<Key> held = new TreeSet<>();
-        for (Span read : part.reads()) {
-            if (read instanceof Key key && LeaseNote.KEYS.contains(key)) {
-                held.add(key);
+        for (Guard guard : part.guards()) {
+            if (guard instanceof Guard.Matches proof
+                    && LeaseNote.KEYS.contains(proof.key())
+                    && LeaseNote.namesAHolder(proof.fields())) {
+                held.add(proof.key());
             }
         }
-        part.guards().forEach(guard -> held.remove(guard.key()));
         Set<Key> broken = new TreeSet<>();
         for (Write write : part.writes()) {
             Key note = presentNoteOf(part.share(), write.key());
