@@ -8,7 +8,7 @@ A blind write must have its map's type of key, and must not destroy what its pro
 
 **The client answers for its snapshot, and the leader for what came after.**
 
-In an open share the client looks at its copy. In one that is not open, a Java run assumes that the object hides nothing and that its type of key is right, and goes on. When the body has returned, the keys are fetched, 32 at a time. Only a wrong assumption makes the body run again, on the same snapshot. These fetches are no reads, so updates of a busy object still do not conflict.
+In an open share the client looks at its copy. In one that is not open, a Java run assumes that the object hides nothing and that its type of key is right, and goes on. When the body has returned, the keys are fetched, [neighbours by their range](bugs/many-blind-puts-miss-their-deadline.md). Only a wrong assumption makes the body run again, on the same snapshot. These fetches are no reads, so updates of a busy object still do not conflict.
 
 The leader denies a write as a conflict in two cases:
 

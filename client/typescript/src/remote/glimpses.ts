@@ -1,9 +1,23 @@
+import { type Key, successor } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
 import type { Entry } from '../kernel/tree.js';
 import { readChange } from '../kernel/writes.js';
+import { entryOf } from '../transaction/lost-fields.js';
+import { splitKey } from '../values/collection-keys.js';
 import { type Fetcher, isOutage, type Need } from './extracts.js';
 
-const FETCHES_AT_ONCE = 256;
+const BATCHES_PER_SPLIT = 32;
+const OBJECTS_PER_KEY = 4;
+const WEIGHT_AT_ONCE = 256;
+/** A gateway sets so much more memory aside for a range than for one key. */
+const WEIGHT_OF_A_RANGE = 8;
+const TRIES_FOR_A_SAMPLE = 4;
+
+/** Gives all the entries of the selection that come before `end`. */
+type Look = (need: Need) => Promise<{ entries: Entry[]; end: Key }>;
+
+const keyOf = ({ selection }: Need): Key => selection.from;
+const isSample = ({ selection }: Need): boolean => selection.to !== successor(selection.from);
 
 const labelOf = ({ share, selection }: Need): string =>
   JSON.stringify([share.name, share.generation, selection.from, selection.to]);
@@ -24,19 +38,71 @@ export class Glimpses {
     return this.#found.get(labelOf(need));
   }
 
+  /**
+   * One fetch asks for the range of a batch of neighbouring keys. If too many other objects lie between them, the keys that it has not
+   * reached are split into smaller batches.
+   */
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
-    const fetchOne = async (need: Need) => {
-      try {
-        const { objects } = await fetcher.fetch(need, 0, true, untilMs - performance.now());
-        return new Reader(objects).all(readChange).filter((change) => change.kind === 'put');
-      } catch (failure) {
-        if (isOutage(failure)) throw failure;
-        return []; // The share is deleted or forbidden, which the attempt finds out.
+    const look: Look = (need) => lookAt(fetcher, need, untilMs);
+    const unsent = [...needs.filter(isSample).map((need) => [need]), ...byCollection(needs).flatMap(split)];
+    for (let next = 0; next < unsent.length;) {
+      const round: Need[][] = [];
+      for (let weight = 0; next < unsent.length && weight < WEIGHT_AT_ONCE; next++) {
+        round.push(unsent[next]!);
+        weight += unsent[next]!.length === 1 ? 1 : WEIGHT_OF_A_RANGE;
       }
-    };
-    for (let from = 0; from < needs.length; from += FETCHES_AT_ONCE) {
-      const some = needs.slice(from, from + FETCHES_AT_ONCE);
-      await Promise.all(some.map(async (need) => this.#found.set(labelOf(need), await fetchOne(need))));
+      await Promise.all(
+        round.map(async (batch) => {
+          if (isSample(batch[0]!)) this.#found.set(labelOf(batch[0]!), await sampleFor(batch[0]!, look));
+          else unsent.push(...split(await this.#fetchKeys(batch, look)));
+        }),
+      );
     }
   }
+
+  /** Returns the needs that the answer has not reached. */
+  async #fetchKeys(batch: Need[], look: Look): Promise<Need[]> {
+    const { share, selection } = batch[0]!;
+    const limit = batch.length === 1 ? 1 : OBJECTS_PER_KEY * batch.length;
+    const { entries, end } = await look({ share, selection: { ...selection, to: batch.at(-1)!.selection.to, limit } });
+    const byKey = new Map(entries.map((entry) => [entry.key, [entry]]));
+    for (const need of batch) if (keyOf(need) < end) this.#found.set(labelOf(need), byKey.get(keyOf(need)) ?? []);
+    return batch.filter((need) => keyOf(need) >= end);
+  }
+}
+
+async function lookAt(fetcher: Fetcher, need: Need, untilMs: number): ReturnType<Look> {
+  try {
+    const { objects, range } = await fetcher.fetch(need, 0, true, untilMs - performance.now());
+    return { entries: new Reader(objects).all(readChange).filter((change) => change.kind === 'put'), end: range.to };
+  } catch (failure) {
+    if (isOutage(failure)) throw failure;
+    return { entries: [], end: need.selection.to }; // The share is deleted or forbidden, which the attempt finds out.
+  }
+}
+
+/** An answer that ends early and empty has stopped at a key in doubt. Any other entry serves as well. */
+async function sampleFor({ share, selection }: Need, look: Look): Promise<Entry[]> {
+  for (let tries = 0, { from } = selection; tries < TRIES_FOR_A_SAMPLE && from < selection.to; tries++) {
+    const { entries, end } = await look({ share, selection: { ...selection, from } });
+    if (entries.length > 0) return entries;
+    from = successor(end);
+  }
+  return [];
+}
+
+/** Sorts the needs of single keys. */
+function byCollection(needs: readonly Need[]): Need[][] {
+  const groups = new Map<string, Map<Key, Need>>();
+  for (const need of needs.filter((need) => !isSample(need))) {
+    const label = JSON.stringify([need.share.name, need.share.generation, splitKey(keyOf(need))?.name]);
+    entryOf(groups, label, () => new Map()).set(keyOf(need), need);
+  }
+  return [...groups.values()].map((byKey) => [...byKey.keys()].sort().map((key) => byKey.get(key)!));
+}
+
+function split(sorted: Need[]): Need[][] {
+  const [size, batches] = [Math.ceil(sorted.length / BATCHES_PER_SPLIT), [] as Need[][]];
+  for (let from = 0; from < sorted.length; from += size) batches.push(sorted.slice(from, from + size));
+  return batches;
 }

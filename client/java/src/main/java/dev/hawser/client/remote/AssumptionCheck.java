@@ -5,70 +5,148 @@ import dev.hawser.client.raw.Assumptions;
 import dev.hawser.client.raw.Assumptions.Assumption;
 import dev.hawser.client.raw.Assumptions.Finding;
 import dev.hawser.client.raw.Assumptions.Place;
+import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
-import java.util.Iterator;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
-/** Fetches the keys of one run's {@link Assumptions}, many at a time. It runs on the loop. */
+/**
+ * Fetches the keys of one run's {@link Assumptions}. One fetch asks for the range of a batch of neighbouring keys. If too many other objects
+ * lie between them, the keys that it has not reached are split into smaller batches. It runs on the loop.
+ */
 final class AssumptionCheck {
-    private static final int MAX_UNANSWERED = 32;
+    private static final int BATCHES_PER_SPLIT = 32;
+    private static final int OBJECTS_PER_KEY = 4;
+    private static final int MAX_UNANSWERED_WEIGHT = 256;
+
+    /** A gateway sets so much more memory aside for a range than for one key. */
+    private static final int WEIGHT_OF_A_RANGE = 8;
 
     private final Assumptions assumptions;
-    private final Iterator<Assumption> unsent;
-    private final Function<Place, Extracts.Request> send;
+    private final Queue<List<Assumption>> unsent = new ArrayDeque<>();
+    private final BiFunction<ShareIdentity, Selection, Extracts.Request> send;
     private final BooleanSupplier isWanted;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
-    private int unanswered;
+    private int unansweredWeight;
     private boolean allHold = true;
 
-    AssumptionCheck(Assumptions assumptions, Function<Place, Extracts.Request> send, BooleanSupplier isWanted) {
+    AssumptionCheck(
+            Assumptions assumptions,
+            BiFunction<ShareIdentity, Selection, Extracts.Request> send,
+            BooleanSupplier isWanted) {
         this.assumptions = assumptions;
         this.send = send;
         this.isWanted = isWanted;
-        unsent = assumptions.takeUnchecked().iterator();
     }
 
     /** Tells whether all hold. It fails if a fetch does. */
     CompletableFuture<Boolean> start() {
+        Map<Place, List<Assumption>> byCollection = new LinkedHashMap<>();
+        for (Assumption assumption : assumptions.takeUnchecked()) {
+            byCollection
+                    .computeIfAbsent(collectionOf(assumption.place()), any -> new ArrayList<>())
+                    .add(assumption);
+        }
+        for (List<Assumption> neighbours : byCollection.values()) {
+            neighbours.sort(Comparator.comparing(AssumptionCheck::keyOf));
+            split(neighbours);
+        }
         sendMore();
         return result;
     }
 
+    private void split(List<Assumption> sorted) {
+        int size = (sorted.size() + BATCHES_PER_SPLIT - 1) / BATCHES_PER_SPLIT;
+        for (int from = 0; from < sorted.size(); from += size) {
+            unsent.add(sorted.subList(from, Math.min(from + size, sorted.size())));
+        }
+    }
+
     private void sendMore() {
-        while (unsent.hasNext() && unanswered < MAX_UNANSWERED && !result.isDone() && isWanted.getAsBoolean()) {
-            Assumption next = unsent.next();
-            unanswered++;
-            Extracts.Request request = send.apply(next.place());
+        while (!unsent.isEmpty()
+                && unansweredWeight < MAX_UNANSWERED_WEIGHT
+                && !result.isDone()
+                && isWanted.getAsBoolean()) {
+            List<Assumption> batch = unsent.remove();
+            int weight = batch.size() == 1 ? 1 : WEIGHT_OF_A_RANGE;
+            unansweredWeight += weight;
+            Extracts.Request request = send.apply(batch.get(0).place().share(), selectionOf(batch));
             var unused = request.answer()
-                    .thenApply(fetched -> next.isRefutedBy(findingOf(request)))
-                    .whenComplete((isRefuted, failure) -> {
+                    .thenAccept(fetched -> check(batch, fetched.extract()))
+                    .whenComplete((checked, failure) -> {
                         if (result.isDone()) {
                             return;
                         }
-                        unanswered--;
-                        if (failure != null || isRefuted) {
-                            allHold = false;
-                            assumptions.learn(next.place(), () -> findingOf(request));
-                        }
+                        unansweredWeight -= weight;
                         if (failure != null) {
+                            batch.forEach(
+                                    each -> assumptions.learn(each.place(), () -> findingIn(request, keyOf(each))));
                             result.completeExceptionally(failure);
                         }
                         sendMore();
                     });
         }
-        if (unanswered == 0 && !unsent.hasNext()) {
+        if (unansweredWeight == 0 && unsent.isEmpty()) {
             result.complete(allHold);
         }
     }
 
-    private static Finding findingOf(Extracts.Request request) {
+    private void check(List<Assumption> batch, Extract extract) {
+        if (result.isDone()) {
+            // The next run may be using the assumptions, on another thread.
+            return;
+        }
+        Pages objects = Pages.EMPTY.with(extract.objects());
+        int reached = 0;
+        for (; reached < batch.size() && extract.range().contains(keyOf(batch.get(reached))); reached++) {
+            Assumption assumption = batch.get(reached);
+            Finding finding = findingIn(extract, objects, keyOf(assumption));
+            if (assumption.isRefutedBy(finding)) {
+                allHold = false;
+                assumptions.learn(assumption.place(), () -> finding);
+            }
+        }
+        split(batch.subList(reached, batch.size()));
+    }
+
+    private static Selection selectionOf(List<Assumption> batch) {
+        var range = new KeyRange(
+                keyOf(batch.get(0)), keyOf(batch.get(batch.size() - 1)).successor());
+        return new Selection(range, batch.size() == 1 ? 1 : OBJECTS_PER_KEY * batch.size(), false);
+    }
+
+    /** Throws why the request has failed, if it has. */
+    private static Finding findingIn(Extracts.Request request, Key key) {
         Extract extract = request.get().extract();
-        Key key = request.selection().range().from();
-        byte[] object = Pages.EMPTY.with(extract.objects()).get(key);
-        Key sample = object != null ? key : extract.sample();
+        return findingIn(extract, Pages.EMPTY.with(extract.objects()), key);
+    }
+
+    private static Finding findingIn(Extract extract, Pages objects, Key key) {
+        byte[] object = objects.get(key);
+        Key sample =
+                object != null ? key : Objects.requireNonNullElse(objects.firstIn(extract.range()), extract.sample());
         return new Finding(object, sample.equals(Key.EMPTY) ? null : sample);
+    }
+
+    private static Place collectionOf(Place place) {
+        CollectionKey collection = CollectionKey.owning(place.key());
+        return collection == null ? place : new Place(place.share(), collection.prefix());
+    }
+
+    private static Key keyOf(Assumption assumption) {
+        return assumption.place().key();
     }
 }

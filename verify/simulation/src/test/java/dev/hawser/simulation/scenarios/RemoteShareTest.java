@@ -250,6 +250,58 @@ class RemoteShareTest {
         assertThat(((Outcome.Committed<String>) story.await(taken)).value()).isEqualTo("moved");
     }
 
+    @Test
+    void manyBlindPutsShareTheirFetches() {
+        var fetches = new AtomicInteger();
+        Wiretap.lose(story.cluster, (to, message) -> {
+            fetches.addAndGet(message instanceof ToGroup.AskExtract ? 1 : 0);
+            return false;
+        });
+        SharedMap<Integer, OldCargo> cargo = remote.map("cargo", Integer.class, OldCargo.class);
+
+        run(stranger, tx -> IntStream.range(0, 5_000).forEach(key -> cargo.put(tx, key, new OldCargo("B" + key, 1))));
+
+        assertThat(fetches.get()).isBetween(1, 64);
+    }
+
+    @Test
+    void blindPutsKeepUnknownDigitsHoweverFarApartTheirKeysLie() {
+        record Exact(@Identity int id, double depth) {}
+        record Rough(@Identity int id, float depth) {}
+        SharedMap<Integer, Exact> exact = owner.share("share0").map("depths", Integer.class, Exact.class);
+        SharedMap<Integer, Rough> rough = remote.map("depths", Integer.class, Rough.class);
+        run(owner, tx -> IntStream.range(0, 3_000).forEach(key -> exact.put(tx, key, new Exact(key, 0.1))));
+        story.passMillis(2_000);
+
+        for (int gap : List.of(1, 5, 29)) {
+            run(stranger, tx -> IntStream.range(0, 100).forEach(i -> rough.put(tx, i * gap, new Rough(i * gap, 0.1f))));
+        }
+
+        assertThat(this.<List<Exact>>commit(owner, exact::values))
+                .extracting(Exact::depth)
+                .containsOnly(0.1);
+    }
+
+    @Test
+    void aDoubtBetweenTheKeysOfBlindPutsDoesNotStopThem() {
+        Function<Share, SharedMap<Integer, OldCargo>> cargo =
+                share -> share.map("cargo", Integer.class, OldCargo.class);
+        story.loseBallotsTo("share0");
+        var unused = owner.hawser()
+                .runAsync(tx -> List.of("share0", "share1")
+                        .forEach(name -> cargo.apply(owner.share(name)).put(tx, 1, new OldCargo("B", 1))));
+        story.passMillis(5_000);
+
+        run(
+                stranger,
+                tx -> IntStream.range(0, 200)
+                        .forEach(i -> cargo.apply(remote).put(tx, 2 * i, new OldCargo("B" + i, 1))));
+
+        var read = stranger.hawser().transactAsync(tx -> cargo.apply(remote).containsKey(tx, 1));
+        story.passMillis(2_000);
+        assertThat(read).isNotDone();
+    }
+
     private Throwable failureOf(Consumer<Transaction> body) {
         return story.await(stranger.hawser().runAsync(body).handle((outcome, failure) -> failure));
     }

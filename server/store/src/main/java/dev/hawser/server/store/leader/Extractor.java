@@ -18,6 +18,7 @@ import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
@@ -73,7 +74,7 @@ final class Extractor {
         var question = new LargeAnswers.Question(lane, ask.request());
         KeyRange range = cut(
                 share.objects(),
-                ask.selection(),
+                beforeDoubts(ask.share(), ask.selection()),
                 objects,
                 () -> waiting.large().admits(question, () -> answer(lane, ask, awaited)));
         if (range == null) {
@@ -108,6 +109,24 @@ final class Extractor {
                         new ToHistory.Extracted(
                                 ask.request(), state.bookmark(context.group()), storeSet.getAsInt(), extract));
         waiting.large().onSent(question, objects.size(), beganMicros);
+    }
+
+    /** Whoever asks for the first few objects may have no need of one that is in doubt, so the extract ends before it if it can. */
+    private Selection beforeDoubts(int share, Selection asked) {
+        if (asked.backwards() || asked.limit() == Integer.MAX_VALUE) {
+            return asked;
+        }
+        KeyRange range = asked.range();
+        List<Key> ends = new ArrayList<>(List.of(range.to()));
+        state.undecided().marks().forEachOverlapping(new Claim(share, range, Claim.Mode.READ), mark -> {
+            if (mark.claim().mode() != Claim.Mode.READ && mark.holder().isParked()) {
+                ends.add(mark.claim().span().from());
+            }
+        });
+        Key end = Collections.min(ends);
+        return end.compareTo(range.from()) > 0
+                ? new Selection(new KeyRange(range.from(), end), asked.limit(), false)
+                : asked;
     }
 
     private List<Prepared> writersOf(int share, KeyRange range) {
