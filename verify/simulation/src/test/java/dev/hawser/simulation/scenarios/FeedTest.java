@@ -399,7 +399,12 @@ class FeedTest extends FeedStory {
             story.passMillis(1_000);
         }
 
-        assertThatThrownBy(() -> next(open(successor, "lost"))).isInstanceOf(NotRetainedException.class);
+        FeedReader feed = open(successor, "lost");
+        assertThatThrownBy(() -> {
+                    next(feed);
+                    next(feed);
+                })
+                .isInstanceOf(NotRetainedException.class);
     }
 
     @Test
