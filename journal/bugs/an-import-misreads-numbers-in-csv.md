@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 
 **Cause.** A file with commas was taken to have decimal points. Only whole numbers were examined for digits that a number would lose.
 
-**Fix.** A point is assumed only if another column shows it, and two marks in one table are refused. Digits that a number would change make their column text. `1.10` beside `1.9` is refused, and a year of two digits needs its earliest year.
+**Fix.** A point is assumed only if another column shows it, and two marks in one table are refused. Digits that a number would change make their column text. `1.10` beside `1.9` stays text, and a year of two digits needs its earliest year.
 
 **Cost.** Some tables need `--decimal-mark` or `--type` that did not.
 

@@ -27,7 +27,10 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -39,6 +42,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What exports, imports and restores make of leases, references and the keys of queues. */
 class BulkCopiesTest {
     record Slot(Ref<String> ship) {}
+
+    record Fees(Map<Ref<String>, String> byShip) {}
 
     record Box(int number, String padding) {}
 
@@ -175,6 +180,80 @@ class BulkCopiesTest {
                             .join())
                     .isNotEqualTo("unrelated");
         }
+    }
+
+    @Test
+    void aRestoreKeepsDeadReferencesApart() throws Exception {
+        chargeTwoDeletedCalls("apart/restored");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(1)) {
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "apart/restored")
+                    .succeeded();
+
+            assertThat(hawser("export", "-c", other.addresses(), "apart/restored")
+                            .succeeded())
+                    .contains("first fee", "second fee");
+        }
+    }
+
+    @Test
+    void anExportKeepsDeadReferencesApart() throws Exception {
+        chargeTwoDeletedCalls("apart/exported");
+        Files.writeString(lines, run("export", "apart/exported").succeeded());
+        hawser.delete("apart/exported");
+
+        run("import", lines).succeeded();
+
+        assertThat(run("export", "apart/exported").succeeded()).contains("first fee", "second fee");
+        assertThat(hawser.list("apart/call")).isEmpty();
+    }
+
+    private void chargeTwoDeletedCalls(String ledger) throws Exception {
+        Map<Ref<String>, String> byShip = new HashMap<>();
+        for (String fee : List.of("first fee", "second fee")) {
+            byShip.put(hawser.create("apart/call").map("ships", String.class).ref("ship"), fee);
+            hawser.delete("apart/call");
+        }
+        SharedMap<String, Fees> fees = hawser.create(ledger).map("fees", Fees.class);
+        hawser.run(tx -> fees.put(tx, "all", new Fees(byShip)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-share-restore-in-two-steps-revives-a-reference.md",
+            withExceptions = AssertionError.class)
+    void aReferenceThatIsRestoredAfterItsTargetLeadsIntoNoLaterShare() throws Exception {
+        hawser.create("steps/call");
+        hawser.delete("steps/call");
+        refer("steps/yard", "ours", "steps/call");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(1)) {
+            for (String share : List.of("steps/call", "steps/yard")) {
+                hawser("restore", "-c", other.addresses(), backup, "--shares", share)
+                        .succeeded();
+            }
+            Hawser there = other.connect();
+            do {
+                there.delete("steps/call");
+            } while (generationOf(there.create("steps/call")) < generationOf(hawser.open("steps/call")));
+
+            assertThat(hawser("export", "-c", other.addresses(), "steps/*").succeeded())
+                    .contains("deleted");
+        }
+    }
+
+    @Test
+    void aNullOfAnOlderExportIsImported() throws Exception {
+        Files.writeString(lines, """
+                {"share":"nulls","collection":"slots","key":"a","value":"MSKU1"}
+                {"share":"nulls","collection":"slots","key":"b","value":null}
+                """);
+
+        run("import", lines).succeeded();
+
+        assertThat(run("export", "nulls").succeeded())
+                .hasLineCount(2)
+                .contains("MSKU1", Base64.getEncoder().encodeToString(Fields.of("", Values.NULL)));
     }
 
     private static long generationOf(Share share) {
@@ -317,6 +396,34 @@ class BulkCopiesTest {
         Files.write(lines, List.of(boxLine(0, 1, "")));
         assertThat(run("import", lines, "--overwrite").failed()).contains("unique index");
         hawser.delete("swap");
+    }
+
+    @Test
+    void aFewSwapsMayBeSpreadOverMoreThanACommitHolds() throws Exception {
+        int count = 560;
+        String padding = "x".repeat(90_000);
+        SharedMap<Integer, Box> boxes = hawser.create("spread").map("boxes", Integer.class, Box.class);
+        hawser.run(tx -> IntStream.range(0, count).forEach(n -> boxes.put(tx, n, new Box(n, ""))));
+        run("index", "create", "--unique", "spread", "spread", "boxes", "number")
+                .succeeded();
+        List<Box> wanted = IntStream.range(0, count)
+                .mapToObj(n -> n % 4 == 0 ? new Box((n + count / 2) % count, "") : new Box(n, padding))
+                .toList();
+        Files.write(
+                lines,
+                IntStream.range(0, count)
+                        .mapToObj(n -> boxLine(
+                                        n, wanted.get(n).number(), wanted.get(n).padding())
+                                .replace("swap", "spread"))
+                        .toList());
+        try {
+            run("import", lines, "--overwrite").succeeded();
+
+            hawser.open("spread");
+            assertThat(boxes.values(hawser.snapshot())).containsExactlyElementsOf(wanted);
+        } finally {
+            hawser.delete("spread");
+        }
     }
 
     private static String boxLine(int key, int number, String padding) {

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
 import dev.hawser.cli.transfer.Generations;
+import dev.hawser.cli.transfer.ReferencedShares;
 import dev.hawser.cli.transfer.ShareLoader;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
@@ -10,10 +11,10 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.directory.NamePatterns;
-import dev.hawser.server.json.TypedJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -77,12 +78,15 @@ final class ShareRestorer {
             }
             // Only the cluster that has given out a generation is sure not to give it out again.
             boolean isSameCluster = manifest.history() == ((HawserClient) hawser).cluster();
+            Set<ShareIdentity> deleted = isSameCluster ? new HashSet<>() : ReferencedShares.referencedIn(spool);
+            deleted.removeAll(positions.keySet());
+            Map<ShareIdentity, Long> dead = DeadGenerations.of(deleted);
             UnaryOperator<Reference> redirect = reference -> {
-                Integer share = positions.get(new ShareIdentity(reference.share(), reference.generation()));
+                var target = new ShareIdentity(reference.share(), reference.generation());
+                Integer share = positions.get(target);
                 if (share == null) {
-                    return isSameCluster
-                            ? reference
-                            : new Reference(reference.share(), TypedJson.DELETED_GENERATION, reference.key());
+                    return new Reference(
+                            reference.share(), dead.getOrDefault(target, reference.generation()), reference.key());
                 }
                 String name = targets.get(share);
                 return name == null ? reference : new Reference(name, generations.of(name), reference.key());

@@ -76,8 +76,8 @@ final class CsvColumn {
 
     private @Nullable Cell ambiguous;
 
-    /** The first cell such as 1.10, whose last zero a number would lose. */
-    private @Nullable Cell padded;
+    /** Whether it has a cell such as 1.10, whose last zero a number would lose. */
+    private boolean isPadded;
 
     private int decimals;
     private boolean hasUnevenDecimals;
@@ -201,7 +201,7 @@ final class CsvColumn {
         if (number.scale() > 0 && cell.text.indexOf('e') < 0 && cell.text.indexOf('E') < 0) {
             hasUnevenDecimals |= decimals != 0 && decimals != number.scale();
             decimals = number.scale();
-            padded = padded == null && decimals > 1 && cell.text.endsWith("0") ? cell : padded;
+            isPadded |= decimals > 1 && cell.text.endsWith("0");
         }
     }
 
@@ -232,12 +232,9 @@ final class CsvColumn {
                     other.line,
                     "'%.60s' is no %s, unlike most of the column '%s'. Correct or empty the cell, or give --type '%3$s=text'"
                             .formatted(other.text, most.name().toLowerCase(Locale.ROOT), name));
-        } else if (most == Type.NUMBER && padded != null && hasUnevenDecimals) {
-            // A spreadsheet pads all numbers of a column alike, or none.
-            throw file.badLine(
-                    padded.line,
-                    "'%.60s' in the column '%s' may be a version, whose last zero counts. Give --type '%2$s=text' or --type '%2$s=number'"
-                            .formatted(padded.text, name));
+        } else if (most == Type.NUMBER && isPadded && hasUnevenDecimals) {
+            // A spreadsheet pads all numbers of a column alike, or none. These may be versions, whose last zero counts.
+            most = Type.TEXT;
         }
         type = most;
         isInferred = true;

@@ -2,11 +2,16 @@ package dev.hawser.cli.transfer;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.JsonEntry;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.function.Consumer;
 
 /** A file with one JSON object on each line, as an export has. */
@@ -33,7 +38,12 @@ record JsonLines(TextFile file) implements EntrySource {
 
     private static JsonEntry parse(String text) {
         try {
-            return JsonEntry.of(JSON.readTree(text));
+            JsonNode line = JSON.readTree(text);
+            if (line instanceof ObjectNode entry && entry.path("value").isNull()) {
+                // An export of 0.4.0 shows a stored null like this.
+                entry.putObject("value").put("$object", Base64.getEncoder().encodeToString(Fields.of("", Values.NULL)));
+            }
+            return JsonEntry.of(line);
         } catch (JsonProcessingException malformed) {
             // The rest of the library's message is about its own settings.
             String what = malformed.getOriginalMessage().split(": | \\(start marker| \\(bound as| for `", 2)[0];

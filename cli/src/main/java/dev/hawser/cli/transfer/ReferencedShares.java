@@ -30,7 +30,7 @@ import java.util.Set;
  *
  * <p>A share that was never written leaves no record. So if the history does not tell when one went, the export moves on to a later moment.
  */
-final class ReferencedShares {
+public final class ReferencedShares {
     private static final int MOST_MOMENTS = 20;
 
     private final Feeds feeds;
@@ -82,7 +82,8 @@ final class ReferencedShares {
                 : TypedJson.DELETED_GENERATION;
     }
 
-    private static Set<ShareIdentity> referencedIn(Spool spool) {
+    /** Returns a new set of the shares that the objects refer to. */
+    public static Set<ShareIdentity> referencedIn(Spool spool) {
         Set<ShareIdentity> referenced = new HashSet<>();
         for (ListedShare share : spool.shares()) {
             spool.objectsOf(share).forEachRemaining(put -> {

@@ -27,6 +27,7 @@ final class StepWriter {
     private int sharesInFlight;
     private long pendingBytes;
     private long setAsideBytes;
+    private long refusedAloneBytes;
 
     StepWriter(BulkWriter writes, boolean overwrites) {
         this.writes = writes;
@@ -69,13 +70,7 @@ final class StepWriter {
     void finish() {
         writes.awaitAll();
         if (setAsideBytes > SMALL_COMMIT_BYTES) {
-            // Most of these only had a transaction in common with an entry that is swapped.
-            List<Step> singles =
-                    setAside.stream().flatMap(step -> step.split().stream()).toList();
-            setAside.clear();
-            setAsideBytes = 0;
-            singles.forEach(step -> submit(List.of(step)));
-            writes.awaitAll();
+            retrySingly();
         }
         if (!setAside.isEmpty()) {
             writes.submit(Step.together(setAside));
@@ -84,19 +79,36 @@ final class StepWriter {
         keptOpen.forEach(Share::close);
     }
 
+    /** Most of what is set aside only had a transaction in common with an entry that is swapped. */
+    private void retrySingly() {
+        writes.awaitAll();
+        List<Step> singles =
+                setAside.stream().flatMap(step -> step.split().stream()).toList();
+        setAside.clear();
+        setAsideBytes = 0;
+        refusedAloneBytes = 0;
+        singles.forEach(step -> submit(List.of(step), true));
+        writes.awaitAll();
+    }
+
     private void submitPending() {
         if (!pending.isEmpty()) {
-            submit(List.copyOf(pending));
+            submit(List.copyOf(pending), false);
         }
         pending.clear();
         pendingBytes = 0;
+        if (setAsideBytes - refusedAloneBytes > Attempt.MAX_BYTES) {
+            retrySingly();
+        }
     }
 
-    private void submit(List<Step> steps) {
+    private void submit(List<Step> steps, boolean isAlone) {
         writes.submit(Step.together(steps), duplicate -> {
             setAside.addAll(steps);
-            setAsideBytes += steps.stream().mapToLong(Step::bytes).sum();
-            if (!overwrites || setAsideBytes > Attempt.MAX_BYTES) {
+            long bytes = steps.stream().mapToLong(Step::bytes).sum();
+            setAsideBytes += bytes;
+            refusedAloneBytes += isAlone ? bytes : 0;
+            if (!overwrites || refusedAloneBytes > Attempt.MAX_BYTES) {
                 throw duplicate;
             }
         });

@@ -1,6 +1,7 @@
 package dev.hawser.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -48,7 +49,6 @@ class CsvTest {
             t.csv | key,m,kg~a,"12,19",24.500                  | line 2: '24.500' | --decimal-mark , | a={"m":12.19,"kg":24500}
             t.csv | key,kg~a,24.500                            | line 2: '24.500' | --decimal-mark . | a={"kg":24.5}
             t.csv | key;m;day~a;12,19;13.10                    | line 2: '12,19'  | --type day=text  | a={"m":12.19,"day":"13.10"}
-            t.csv | key,v~a,1.9~b,1.10                         | line 3: '1.10'   | --type v=text    | a={"v":"1.9"} b={"v":"1.10"}
             t.csv | key;length, m~a;12,19                      | line 1:          | --separator ;    | a={"length, m":12.19}
             t.tsv | key,n~a,1                                  | line 1:          | --separator ,    | a={"n":1}
             t.csv | Yard,Block A~,~key,ok~a,true               | line 1:          | --header 3       | a={"ok":true}
@@ -92,6 +92,25 @@ class CsvTest {
                         .at("/value/v")
                         .toString())
                 .contains("1.10");
+    }
+
+    @Test
+    void whatMayBePricesOrVersionsStaysTextUntilItsTypeIsGiven() throws IOException {
+        String table = "key,v~a,1.9~b,1.10";
+
+        assertEntries(read("t.csv", table, null), "a={\"v\":\"1.9\"} b={\"v\":\"1.10\"}");
+        assertEntries(read("t.csv", table, "--type v=number"), "a={\"v\":1.9} b={\"v\":1.1}");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/ordinary-tables-now-need-options.md", withExceptions = AssertionError.class)
+    void ordinaryTablesNeedNoOption() {
+        assertThat(List.of(
+                        "Container,Tonnes,Tier~MSKU1,24.512,1~MSKU2,8.204,2",
+                        "Line,20,40,45~North,120,310,8~South,95,280,12",
+                        "Slot,Box,Due~A1,MSKU1,1/9/2027~A2,MSKU2,1/9/2027~,,~B1,MSKU3,1/9/2027~B2,MSKU4,1/9/2027"))
+                .allSatisfy(table ->
+                        assertThatCode(() -> read("t.csv", table, null)).doesNotThrowAnyException());
     }
 
     @Test

@@ -24,6 +24,8 @@ import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -71,7 +73,7 @@ public final class TypedJson {
             Slice plain = Fields.find(object, "");
             JsonNode json = ofValue(plain != null ? plain : Slice.of(Tag.RECORD.with(object)), 0, references);
             if (Arrays.equals(toObject(json), object)) {
-                references.forEach(this::replaceGeneration);
+                replaceGenerations(references);
                 return json;
             }
         } catch (MalformedException | IllegalArgumentException unreadable) {
@@ -80,13 +82,33 @@ public final class TypedJson {
         return typed("$object", base64(object));
     }
 
-    private void replaceGeneration(ObjectNode reference) {
-        long generation = generations.applyAsLong(toReference(reference));
-        if (generation == DELETED_GENERATION) {
-            reference.put("deleted", true);
-        }
-        if (generation == DELETED_GENERATION || generation == CURRENT_GENERATION) {
-            reference.remove("generation");
+    /** Tells whether this is {@link #DELETED_GENERATION} or one of those below it, which keep dead references apart. No share has any. */
+    public static boolean marksDeleted(long generation) {
+        return DELETED_GENERATION / 2 < generation && generation <= DELETED_GENERATION;
+    }
+
+    /** Dead references that differ only in their generations must still differ, as they may be keys of one map. */
+    private void replaceGenerations(List<ObjectNode> references) {
+        Map<Reference, Long> marks = new HashMap<>();
+        Map<Reference, Long> lastMarks = new HashMap<>();
+        // In this order, references that have been imported get the marks that they have.
+        references.sort(
+                Comparator.comparingLong(json -> -json.path("generation").asLong()));
+        for (ObjectNode json : references) {
+            Reference reference = toReference(json);
+            long generation = generations.applyAsLong(reference);
+            if (generation == DELETED_GENERATION) {
+                generation = marks.computeIfAbsent(
+                        reference,
+                        dead -> lastMarks.merge(
+                                new Reference(dead.share(), 0, dead.key()),
+                                DELETED_GENERATION,
+                                (last, first) -> last - 1));
+                json.put("generation", generation).put("deleted", true);
+            }
+            if (generation == DELETED_GENERATION || generation == CURRENT_GENERATION) {
+                json.remove("generation");
+            }
         }
     }
 
@@ -297,7 +319,7 @@ public final class TypedJson {
         Object key = toKey(json.path("key"));
         return new Reference(
                 textIn(json, "share"),
-                json.path("deleted").asBoolean() ? DELETED_GENERATION : generation,
+                json.path("deleted").asBoolean() && !marksDeleted(generation) ? DELETED_GENERATION : generation,
                 CollectionKey.of(textIn(json, "collection"), CollectionKind.mapOf(typeOfKey(key)))
                         .keyOf(key));
     }
