@@ -16,7 +16,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
 | [History that a failed sync left only in the cache counts as saved](a-failed-sync-leaves-history-in-the-cache.md) | the simulation | lost data | fixed |
-| [One flipped bit cuts a continuous backup short](a-flipped-bit-shortens-a-continuous-backup.md) | none | lost data | fixed |
+| [One flipped bit cuts a continuous backup short](a-flipped-bit-shortens-a-continuous-backup.md) | none | lost data | partly fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
 | [A force of the directory is forgotten if all its replicas restart](a-force-is-forgotten-in-a-restart.md) | none | lost data | fixed |
@@ -42,6 +42,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
+| [A blind write of a `float` rounds a large whole `double` that it has not seen yet](a-racing-float-rounds-a-large-whole-double.md) | none | lost data | open |
 | [Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes](a-rebuilt-box-gives-way-in-typescript.md) | none | lost data | fixed |
 | [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
 | [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
@@ -50,7 +51,9 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
+| [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
 | [After a force, a share is deleted in the group that it has left, while the new one gives it to a creator](a-share-is-deleted-in-the-group-that-it-has-left.md) | none | lost data | fixed |
+| [`restore --shares` drops pairs of a map whose keys are dead references](a-share-restore-merges-dead-references.md) | none | lost data | fixed |
 | [A sole voter answers from an old disk](a-sole-voter-answers-from-an-old-disk.md) | P10 | lost data | fixed |
 | [A stalled restore drops a unique index of the open cluster](a-stalled-restore-drops-a-live-unique-index.md) | none | lost data | fixed |
 | [Another program's move or edit turns a Kotlin field's null into its default](a-stored-null-turns-into-a-default.md) | none | lost data | fixed |
@@ -59,6 +62,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | partly fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
+| [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
 | [A blind write to an unopened share lost the digits that a float lacks](a-write-to-an-unopened-share-loses-digits.md) | a tester | lost data | fixed |
 | [A wrong date makes `--keep` delete every past moment](a-wrong-clock-prunes-a-continuous-backup.md) | none | lost data | fixed |
 | [An added group confirms commits, and then starts again from empty disks](an-added-group-starts-again-from-empty-disks.md) | none | lost data | fixed |
@@ -109,6 +113,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
+| [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
 | [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | partly fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
@@ -138,7 +143,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
 | [A Java local index on a `byte[]` found nothing](a-local-index-on-bytes-finds-nothing.md) | a tester | wrong answer | fixed |
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
-| [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | fixed |
+| [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
@@ -152,20 +157,23 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
-| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
+| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | partly fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
+| [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | none | wrong answer | not reproduced |
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
+| [A continuous backup misses a rollback between its base and its first log](a-rollback-before-the-first-log-goes-unnoticed.md) | none | wrong answer | not reproduced |
 | [A second `onlyIf` on a field dropped the first](a-second-guard-on-a-field-drops-the-first.md) | a tester | wrong answer | fixed |
 | [A second open gives a stale copy, in Java](a-second-open-is-stale-in-java.md) | none | wrong answer | fixed |
 | [A second open returns a stale copy, in TypeScript](a-second-open-is-stale-in-typescript.md) | T11 | wrong answer | fixed |
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
-| [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
+| [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | open |
+| [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | partly fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
@@ -175,6 +183,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
 | [A busy watcher missed the last commits of the second share that was deleted](a-watcher-misses-commits-between-two-deletions.md) | a tester | wrong answer | fixed |
+| [A busy watcher misses the commits between a catch-up and a deletion](a-watcher-misses-the-commits-after-a-catch-up.md) | none | wrong answer | fixed |
 | [A Java watcher is told that a commit added a key which it changed](a-watcher-takes-a-closing-share-for-new.md) | none | wrong answer | fixed |
 | [A secured cluster denies an application its own id from before a restore](access-denied-for-an-id-from-before-a-restore.md) | none | wrong answer | fixed |
 | [Adds that each fit a counter are aborted if their sum is beyond a long](adds-with-a-large-sum-are-aborted.md) | none | wrong answer | fixed |
@@ -186,12 +195,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
-| [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | fixed |
+| [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | partly fixed |
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
 | [An import gives a lease back to a holder that was fenced](an-import-revives-an-ended-lease.md) | none | wrong answer | fixed |
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
+| [A client of 0.4.0 misreads a doubt over very many shares](an-old-client-misreads-a-wide-doubt.md) | none | wrong answer | not reproduced |
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
@@ -201,7 +211,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
 | [`find` answers from a dropped index, so it misses entries and a duplicate commits](find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
-| [`find` misses an entry whose indexed field has a sealed type](find-misses-a-value-of-a-sealed-type.md) | 51 | wrong answer | fixed |
+| [`find` misses an entry whose indexed field has a sealed type](find-misses-a-value-of-a-sealed-type.md) | 51 | wrong answer | partly fixed |
 | [A force strikes a healthy group if one path is broken](force-strikes-a-led-group.md) | B4 | wrong answer | fixed |
 | [The client's gauges stay on a closed connection](gauges-stay-on-a-closed-connection.md) | none | wrong answer | fixed |
 | [`hawser get` exits with 0 after a full disk has cut its output short](get-hides-a-full-disk.md) | none | wrong answer | fixed |
@@ -209,13 +219,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`history` finds nothing for a UUID key in capitals](history-misses-a-uuid-key-in-capitals.md) | 51 | wrong answer | fixed |
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
-| [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
+| [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | partly fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
 | [One doubt freezes or empties the map of the console](one-doubt-freezes-the-console.md) | T2 | wrong answer | fixed |
+| [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since | wrong answer | open |
 | [An open after one that timed out lacks a confirmed commit](open-takes-an-earlier-answer.md) | S9 | wrong answer | fixed |
 | [Other groups serve on after a rollback has been noticed](other-groups-serve-on-after-a-rollback.md) | K9 | wrong answer | fixed |
-| [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | fixed |
+| [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | partly fixed |
 | [After going back to an older backup, resolving an id of the replaced cluster throws](resolving-after-going-back-two-restores.md) | none | wrong answer | fixed |
 | [A cluster that awaits its restore says that a commit wrote nothing](resolving-before-the-restore.md) | S7 | wrong answer | fixed |
 | [After a restore, resolve throws for the ids that were pending](resolving-late-ids-after-a-restore.md) | V7 | wrong answer | fixed |
@@ -230,7 +241,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The wire format took a refusal for final, though an earlier copy may have committed](the-wire-format-misleads-about-a-refusal.md) | none | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
-| [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
+| [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | partly fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
@@ -261,10 +272,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A megabyte of requests for turns freezes a leader](requests-for-turns-freeze-a-leader.md) | X13 K39 | security | fixed |
 | [A token without rights stalls every group with resolves](resolves-in-no-order-stall-every-group.md) | X5 | security | fixed |
 | [Just after a split, `revoke` reports success, and the far side serves on](revoke-believes-a-deposed-leader.md) | none | security | fixed |
-| [Two identities can share the short owner of ids from 0.3.0](two-identities-share-a-short-owner.md) | K37 | security | open |
+| [Two identities can share the short owner of ids from 0.3.0](two-identities-share-a-short-owner.md) | K37 | security | partly fixed |
+| [A burst of large fetches or finds crashes leaders](a-burst-of-lookups-crashes-the-leader.md) | none | crash | fixed |
 | [Connections that were closed to make room keep their half-sent messages for a while](a-closed-connection-keeps-half-a-message.md) | none | crash | fixed |
+| [One large commit crashes a gateway whose clients have opened ranges](a-commit-to-open-ranges-crashes-the-gateway.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
+| [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |
 | [A store takes a force from its own replica, though its other groups do not fit](a-store-takes-a-force-from-its-own-replica.md) | none | crash | fixed |
 | [A session keeps its last ticketed order in no account](a-ticketed-order-is-kept-for-ever.md) | none | crash | fixed |
 | [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
@@ -280,6 +294,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One address that leads to another cluster closes the connection, in TypeScript](one-foreign-address-closes-typescript.md) | C13 | crash | fixed |
 | [The open shares of many sessions are in no account](open-shares-of-many-sessions-fill-a-heap.md) | none | crash | fixed |
 | [Opens are never refused, and can fill a gateway](opens-fill-a-gateway.md) | K28 | crash | fixed |
+| [Many opens of a share with a large object crash the gateway](opens-of-a-large-object-crash-the-gateway.md) | none | crash | fixed |
 | [A commit over many shares, in doubt, crashes the leaders of a healthy group](parking-a-wide-commit-kills-its-leaders.md) | none | crash | fixed |
 | [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
@@ -294,6 +309,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
+| [A burst of clients passes for a failed disk](a-crowd-of-clients-stops-the-replicas-for-good.md) | none | hang | fixed |
 | [A cut scatters processes over gateways that lack their shares](a-cut-scatters-processes.md) | K11 | hang | fixed |
 | [A delete does nothing while its answers are cut off](a-delete-waits-for-its-answers.md) | K36 | hang | no bug |
 | [A badly connected gateway confirms no write, or stops the views at the others](a-far-gateway-hangs-and-stops-views.md) | none | hang | fixed |
@@ -357,6 +373,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
+| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | not reproduced |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A drained store's old files make readers start before a hole](a-former-holder-breaks-history-and-new-consumers.md) | none | broken promise | fixed |
@@ -365,6 +382,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
+| [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
+| [A page's later write overtook its put](a-later-typescript-write-overtakes-a-put.md) | a tester | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A live query that had met the wrong type of key did not run again](a-live-query-stops-after-a-wrong-key-type.md) | a tester | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
@@ -380,7 +399,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Against a 0.3.0 cluster, a new client blamed the address or TLS](a-new-client-does-not-name-the-old-version.md) | a tester | broken promise | fixed |
 | [One key with a new enum constant made a whole map unusable for the old release](a-new-enum-constant-in-a-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
-| [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | open |
+| [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
+| [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | open |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
@@ -394,12 +414,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | partly fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
+| [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
 | [`restore --shares` into a healthy group fails while any other group is down](a-share-restore-needs-every-group.md) | none | broken promise | fixed |
 | [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | open |
+| [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
@@ -415,8 +437,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
+| [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
-| [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | fixed |
+| [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
+| [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | open |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
@@ -429,15 +453,20 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
 | [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | open |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
+| [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
+| [A few thousand blind puts missed their deadline](many-blind-puts-miss-their-deadline.md) | a tester | broken promise | fixed |
 | [Metrics and tracing wrap what an asynchronous body threw](metrics-and-tracing-wrap-what-a-body-threw.md) | none | broken promise | fixed |
 | [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | fixed |
 | [No backup can be taken while one store is down](no-backup-while-one-server-is-down.md) | none | broken promise | fixed |
 | [A backup with old duplicates cannot be restored into several groups](old-duplicates-stop-a-restore.md) | the eighth check | broken promise | fixed |
 | [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | fixed |
+| [A doubt on a map's first entry stopped TypeScript's puts to other keys](one-doubt-stops-typescript-puts-to-other-keys.md) | a tester | broken promise | fixed |
+| [One time key in another spelling blocked a whole map in Java](one-misspelled-time-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [The TypeScript client tries only the gateways that it was given](only-given-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [The Java client dials only the first address of a host name](only-the-first-address-of-a-name-is-dialled.md) | none | broken promise | no bug |
+| [Ordinary tables that 0.4.0 imported are refused without options](ordinary-tables-now-need-options.md) | none | broken promise | partly fixed |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
 | [Outcomes expire while a hung disk keeps a group down](outcomes-expire-while-a-disk-hangs.md) | none | broken promise | fixed |
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | open |
@@ -457,7 +486,9 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
+| [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
+| [The window for large commits refuses a light load between distant servers](the-window-for-large-commits-refuses-a-light-load.md) | none | broken promise | fixed |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |

@@ -58,6 +58,19 @@ class WatchersTest extends ClientStory {
     }
 
     @Test
+    void aBusyWatcherHearsTheCommitsBetweenACatchUpAndADeletion() {
+        gateway.send(entry(BERTH, 101, foreign(8), put("b", "x")), end(101));
+        gateway.send(new ToProcess.Deleted(List.of(YARD)), end(102));
+
+        runWatcher();
+
+        assertThat(told)
+                .flatExtracting(Changes::commits)
+                .extracting(Commit::time)
+                .containsExactly(101L);
+    }
+
+    @Test
     void aWatcherStartsWithEverythingAndThenGetsWholeCommitsInOrder() {
         gateway.send(
                 entry(YARD, 101, foreign(9), put("a", "x")),

@@ -76,7 +76,7 @@ final class ChangeNotifier extends Notifier {
 
     @Override
     Runnable takeNews() {
-        News next = beforeDeletions.isEmpty() ? news : beforeDeletions.remove();
+        News next = beforeDeletions.isEmpty() ? news : beforeDeletions.element();
         View offered = Objects.requireNonNull(next.caughtUp != null ? next.caughtUp : next.newest);
         // A share that has been closed and opened again is new to the watcher.
         View before = seen == null ? offered.withoutShares() : seen.withoutUnwantedShares();
@@ -98,6 +98,10 @@ final class ChangeNotifier extends Notifier {
                     || !view.unavailableShares().equals(before.unavailableShares());
             next.trail = new Trail();
             next.newest = null;
+        }
+        // A lot that begins with a catch-up takes two calls.
+        if (next.isEmpty()) {
+            beforeDeletions.poll();
         }
         if (!matters || hasEnded.getAsBoolean()) {
             return () -> {};

@@ -155,7 +155,9 @@ class BackToNormalTest {
     /** These logs are so short that the store would never catch up at the writers' full pace. */
     @Test
     void aRestartedStoreThatIsTooSlowToCatchUpIsWaitedForAndFailsNoCall() {
-        assertThat(failuresSince(catchUpTooSlowly())).isZero();
+        int first = catchUpTooSlowly();
+        assertThat(failuresSince(first)).isZero();
+        assertAllCommittedWithin(Micros.ofSeconds(2), first);
     }
 
     /** About one restart in eight stays below the bound by chance, so this takes several. */

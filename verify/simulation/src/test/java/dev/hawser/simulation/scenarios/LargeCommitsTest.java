@@ -47,6 +47,25 @@ class LargeCommitsTest {
         assertThat(small).allMatch(Outcome.Committed.class::isInstance);
     }
 
+    @Test
+    void distanceIsNotTakenForAQueue() {
+        story.passMillis(5_000);
+        story.cluster.meshes().makeLateBothWays(story.gateway().id(), Micros.ofMillis(220));
+        story.passMillis(3_000);
+        SharedMap<Integer, String> items = loader.share("share0").map("items", Integer.class, String.class);
+        for (int commit = 0; commit < 300; commit++) {
+            int key = commit;
+            var unused = loader.client
+                    .hawser()
+                    .runAsync(tx -> items.put(tx, key, "x".repeat(50_000)))
+                    .thenAccept(large::add);
+            story.passMillis(33);
+        }
+        story.passMillis(12_000);
+
+        assertThat(large).hasSize(300).allMatch(Outcome.Committed.class::isInstance);
+    }
+
     private void load(int commits, int kilobytesEach) {
         story.passMillis(5_000);
         story.cluster

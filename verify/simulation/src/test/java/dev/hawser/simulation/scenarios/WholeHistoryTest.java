@@ -266,6 +266,23 @@ class WholeHistoryTest extends FeedStory {
         assertThat(resumeAfterARollback(false)).hasStackTraceContaining("a history that this cluster has lost");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/one-early-stamp-changes-every-moment-since.md",
+            withExceptions = AssertionError.class)
+    void oneEarlyStampAddsNoLaterCommitToAMoment() {
+        SimulatedClient client = withTrueClock(story.connect());
+        for (int seconds : List.of(30, 0, -20)) {
+            story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(seconds)));
+            write(client, 1, 10);
+            story.passMillis(2_000);
+        }
+        List<FeedCommit> commits = readAll(open(client, "billing"));
+
+        assertThat(timeAt(client, commits.get(0).timeOfDay()))
+                .isLessThan(commits.get(1).time());
+    }
+
     private Throwable resumeAfterARollback(boolean fromPosition) {
         SimulatedClient client = story.connect();
         FeedReader feed = open(client, "billing");

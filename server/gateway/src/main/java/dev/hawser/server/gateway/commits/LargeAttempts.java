@@ -18,6 +18,10 @@ final class LargeAttempts {
     private final Map<InFlight, Runnable> heldBack = new LinkedHashMap<>();
     private final Map<InFlight, Long> letThroughAtMicros = new HashMap<>();
     private long letThroughBytes;
+
+    /** The least time that an attempt of modest size has taken, which is due to distance and not to a queue. */
+    private long quickestMicros;
+
     private long windowBytes = LEAST_WINDOW_BYTES;
 
     LargeAttempts(long promptMicros) {
@@ -41,7 +45,11 @@ final class LargeAttempts {
         Long sinceMicros = letThroughAtMicros.remove(flight);
         if (sinceMicros != null) {
             letThroughBytes -= flight.bytes;
-            if (nowMicros - sinceMicros > promptMicros) {
+            long tookMicros = nowMicros - sinceMicros;
+            if (flight.bytes <= LEAST_WINDOW_BYTES) {
+                quickestMicros = quickestMicros == 0 ? tookMicros : Math.min(quickestMicros, tookMicros);
+            }
+            if (tookMicros - quickestMicros > promptMicros) {
                 windowBytes = Math.max(LEAST_WINDOW_BYTES, windowBytes - flight.bytes);
             } else if (!heldBack.isEmpty()) {
                 windowBytes += flight.bytes;
