@@ -14,11 +14,15 @@ export function Colleagues({
   const [page] = useState(() => `${planner} ${Math.random().toString(36).slice(2)}`);
   usePresence(hawser, viewers, page, { planner, lookingAt: lookingAt?.layout.title ?? 'the port' });
   const all = useLiveQuery(hawser, (now) => [...viewers.scan(now)], [viewers]) ?? [];
-  return all
-    .filter(([key]) => key !== page)
-    .map(([key, other]) => (
-      <div key={key} className="planner colleague">
-        <i>{other.planner.charAt(0)}</i> {other.planner} at {other.lookingAt}
-      </div>
-    ));
+  return (
+    <div className="colleagues">
+      {all
+        .filter(([key]) => key !== page)
+        .map(([key, other]) => (
+          <div key={key} className="planner colleague">
+            <i>{other.planner.charAt(0)}</i> {other.planner} at {other.lookingAt}
+          </div>
+        ))}
+    </div>
+  );
 }

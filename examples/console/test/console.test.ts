@@ -138,6 +138,30 @@ test('a page shows where the others look, until they leave', async () => {
   expect(await others()).not.toContain('Ada');
 });
 
+// journal/bugs/the-map-jumps-during-a-drag.md
+test('the map stays under the pointer while the header and the cluster panel change', async () => {
+  const mapBounds = () => ada.page.locator('.map').boundingBox();
+  const bounds = await mapBounds();
+  const longName = 'Cy'.padEnd(200, ' of the night shift');
+
+  const cy = await Planner.sitDown(browser, address, longName);
+  onTestFinished(() => cy.leave());
+  await ada.page.locator('.colleague', { hasText: 'night shift' }).waitFor({ state: 'attached' });
+  expect(await mapBounds()).toEqual(bounds);
+
+  await ada.page.getByRole('searchbox').fill('X'.repeat(200));
+  await ada.page.keyboard.press('Enter');
+  await ada.page.locator('.finder output', { hasText: 'XXX' }).waitFor();
+  expect(await mapBounds()).toEqual(bounds);
+
+  ada.link.cut();
+  await ada.page.getByText('The cluster does not tell its status.').waitFor();
+  const whileCutOff = await mapBounds();
+  ada.link.heal();
+  await ada.page.getByRole('alert').waitFor({ state: 'detached' });
+  expect(whileCutOff).toEqual(bounds);
+});
+
 // journal/bugs/the-example-pages-mislead.md
 test('a page that could not open the port tries again', async () => {
   const failOnce = (page: Page) => page.route('**/config.json', (route) => route.abort(), { times: 1 });
