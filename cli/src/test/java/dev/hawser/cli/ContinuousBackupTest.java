@@ -30,6 +30,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class ContinuousBackupTest {
@@ -236,6 +237,56 @@ class ContinuousBackupTest {
             following(cluster, () -> {});
 
             assertThat(hawser("restore", "--check", folder).succeeded()).contains("in 2 shares");
+        }
+    }
+
+    @Test
+    void aRollbackBetweenTheBaseAndItsFirstLogLeavesAGap() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            put(cluster, "early");
+            cluster.stopServer(1);
+            var volume = new VolumeSnapshot(cluster.folder().config(1).data());
+            cluster.startServer(1);
+            put(cluster, "lost");
+            following(cluster, () -> {});
+            Files.delete(lastLog());
+            following(cluster, () -> {});
+            assertThat(hawser("restore", "--check", folder).succeeded()).doesNotContain("gap");
+            Files.delete(lastLog());
+
+            cluster.stopServer(1);
+            volume.rollBack();
+            cluster.startServer(1);
+            long baseTime = BackupFile.verify(folder.resolve("00000001.backup")).time();
+            await(() -> put(cluster, "instead") > baseTime);
+            following(cluster, () -> await(() -> Files.exists(folder.resolve("00000002.log"))));
+
+            hawser("restore", "-c", cluster.addresses(), folder, "--shares", "yard", "--as", "copy")
+                    .succeeded();
+            assertThat(hawser("export", "-c", cluster.addresses(), "copy").succeeded())
+                    .contains("early", "instead")
+                    .doesNotContain("lost");
+            assertThat(hawser("restore", "--check", folder).succeeded()).contains("gap");
+        }
+    }
+
+    @Test
+    @Timeout(50)
+    void aClusterWithoutHistoryIsRefused() {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).setting("history.size", "0m"))) {
+            assertThat(hawser("backup", "--follow", "-c", cluster.addresses(), folder)
+                            .failed())
+                    .contains("history.size");
+            assertThat(folder).doesNotExist();
+        }
+    }
+
+    /** Returns a cluster time after the commit. No process stays that could bear witness to it. */
+    private static long put(TestCluster cluster, String key) {
+        try (Hawser hawser = cluster.connect()) {
+            SharedMap<String, String> slots = hawser.create("yard").map("slots", String.class);
+            hawser.runAsync(tx -> slots.put(tx, key, "box")).join();
+            return hawser.snapshot().time();
         }
     }
 

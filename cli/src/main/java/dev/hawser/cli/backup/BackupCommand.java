@@ -109,7 +109,7 @@ public final class BackupCommand extends PrintingCommand {
     /** The backup has every commit up to the time, confirmed or not. A rolling copy always has those that were decided before it began. */
     private Manifest take(long time, Hawser hawser, Path path, Duration patience) throws IOException {
         try {
-            if (Copies.hasHistory(hawser)) {
+            if (Copies.isKept(Copies.statusOf(hawser).history())) {
                 return Copies.backUp(hawser, path, patience);
             }
         } catch (NotRetainedException lost) {

@@ -5,8 +5,10 @@ import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.HistoryStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
@@ -64,6 +66,7 @@ public final class Copies {
                     timeOfDay,
                     indexes,
                     revocationsIn(hawser),
+                    copy.reached(),
                     path);
         }
     }
@@ -75,6 +78,7 @@ public final class Copies {
             Instant timeOfDay,
             List<IndexDefinition> indexes,
             Revocations revocations,
+            HistoryPosition witness,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -92,7 +96,8 @@ public final class Copies {
                 history,
                 shares.stream().map(ListedShare::id).toList(),
                 indexes,
-                revocations);
+                revocations,
+                witness);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
@@ -109,9 +114,9 @@ public final class Copies {
         return Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
     }
 
-    /** Tells whether any store keeps history. This takes the admin right. */
-    static boolean hasHistory(Hawser hawser) {
-        return statusOf(hawser).history().stores().stream()
+    /** Tells whether any store keeps history. */
+    static boolean isKept(HistoryStatus history) {
+        return history.stores().stream()
                 .anyMatch(store -> store.wholeMicros() > 0 || store.bytes() > 0 || store.fetching());
     }
 }

@@ -14,6 +14,7 @@ import dev.hawser.client.backup.IncrementReader;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.HistoryStatus;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -41,6 +42,7 @@ final class Follower implements AutoCloseable {
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration SYNC_EVERY = Duration.ofMillis(200);
     private static final Duration ACKNOWLEDGE_EVERY = Duration.ofSeconds(1);
+    private static final int TRIES_FOR_HISTORY = 25;
     private static final long LOG_BYTES = 256 << 20;
 
     /** Bases then take a ninth of the folder. */
@@ -73,7 +75,7 @@ final class Follower implements AutoCloseable {
     /** Goes on through outages, until the thread is interrupted or the cluster or the disk refuses. */
     void run() throws IOException {
         // This fails at once without the admin right.
-        hawser.admin("status", "{}");
+        requireHistory();
         Files.createDirectories(folder.path());
         try (FileChannel lock =
                 FileChannel.open(folder.path().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -90,6 +92,20 @@ final class Follower implements AutoCloseable {
             while (true) {
                 followUntilFailure();
             }
+        }
+    }
+
+    /** A store that has only just started reports none yet, and one that is down is waited for. */
+    private void requireHistory() {
+        for (int tries = 1; ; tries++) {
+            HistoryStatus history = Copies.statusOf(hawser).history();
+            if (history.stores().isEmpty() || Copies.isKept(history)) {
+                return;
+            } else if (tries == TRIES_FOR_HISTORY) {
+                throw new IllegalStateException(
+                        "A continuous backup reads the history, and no store keeps any. Raise 'history.size', or leave out --follow.");
+            }
+            LockSupport.parkNanos(REST.toNanos());
         }
     }
 
@@ -164,6 +180,11 @@ final class Follower implements AutoCloseable {
         var reader = new IncrementReader(hawser.feeds(), "*", position);
         for (; ; number++) {
             Increment first = Futures.await(reader.next());
+            // This comes after the first page, whose own position shows any later rollback.
+            if (isBare(position) && !isInThisHistory(folder.manifest(base))) {
+                noteGap();
+                return;
+            }
             try (RecordWriter log = folder.beginLog(number, history, position)) {
                 if (merging.isDone() && position.isEndOfTime()) {
                     mergeIfDue(number, position.time());
@@ -171,6 +192,20 @@ final class Follower implements AutoCloseable {
                 position = fill(log, first, reader, progress);
             }
         }
+    }
+
+    /** A base without increments has only its time, which a cluster that was rolled back would accept too. */
+    private boolean isInThisHistory(Manifest base) {
+        if (isBare(base.witness())) {
+            return false;
+        }
+        // This fails as the reading from any lost position does.
+        Futures.await(hawser.feeds().page("*", base.witness()));
+        return true;
+    }
+
+    private static boolean isBare(HistoryPosition position) {
+        return position.equals(HistoryPosition.after(position.time()));
     }
 
     /** Returns the position at which the log has become full or old enough to end. */

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.time.Instant;
@@ -16,7 +17,9 @@ import java.util.List;
  * @param takenAt when the cut was taken, which is never before the stamp of its last commit
  * @param generations for each share, what references to it hold beside its name
  * @param history the id of the cluster in which the history began, or 0 if it is not known
- * @param ids for each share, what that history calls it. There are none if the history is not known
+ * @param ids for each share, what that history calls it. There are none if the backup cannot be rolled forward
+ * @param witness a position at or after its time that names a commit. A cluster that was rolled back uses its times again, so only one that
+ *     has this position may continue the backup. An older backup's names nothing
  */
 public record Manifest(
         long id,
@@ -28,7 +31,8 @@ public record Manifest(
         long history,
         List<Integer> ids,
         List<IndexDefinition> indexes,
-        Revocations revocations) {
+        Revocations revocations,
+        HistoryPosition witness) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -39,7 +43,18 @@ public record Manifest(
             List<Long> generations,
             List<IndexDefinition> indexes,
             Revocations revocations) {
-        this(id, time, takenAt, shares, objects, generations, 0, List.of(), indexes, revocations);
+        this(
+                id,
+                time,
+                takenAt,
+                shares,
+                objects,
+                generations,
+                0,
+                List.of(),
+                indexes,
+                revocations,
+                HistoryPosition.START);
     }
 
     void write(ByteWriter out) {
@@ -53,6 +68,7 @@ public record Manifest(
                 .writeInts(ids)
                 .writeList(indexes, IndexDefinition::write);
         revocations.write(out);
+        witness.write(out);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -77,6 +93,7 @@ public record Manifest(
                         in.readLong(),
                         in.readList(ByteReader::readInt),
                         in.readList(IndexDefinition::read),
-                        format < 4 ? Revocations.NONE : Revocations.read(in));
+                        format < 4 ? Revocations.NONE : Revocations.read(in),
+                        in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START);
     }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -87,7 +88,9 @@ final class RecordReader implements Closeable {
                     length >= trailerBytes && length <= MAX_RECORD_BYTES, "a record has an impossible length");
             byte[] bytes = in.readNBytes(length - trailerBytes);
             if (bytes.length < length - trailerBytes) {
-                ByteReader.require(checksLengths || !endsWithin(bytes, expected), "a record's length is wrong");
+                ByteReader.require(
+                        checksLengths || (beginsARecord(bytes, length, decoder) && !holdsARecord(bytes, decoder)),
+                        "a record's length is wrong");
                 throw new EOFException();
             }
             checksum.update(bytes);
@@ -104,15 +107,36 @@ final class RecordReader implements Closeable {
         ByteReader.require((int) checksum.getValue() == expected, "a checksum is wrong");
     }
 
-    /** Tells whether a record that seems unfinished is all there, and only shorter than it says. */
-    private boolean endsWithin(byte[] rest, int expected) {
-        for (byte next : rest) {
-            checksum.update(next);
-            if ((int) checksum.getValue() == expected) {
-                return true;
+    /** Tells whether the rest of the file can be the beginning of so long a record. Its decoder then neither ends nor fails within that. */
+    private static boolean beginsARecord(byte[] rest, int length, Function<ByteReader, ?> decoder) {
+        var padded = new ByteReader(Arrays.copyOf(rest, length));
+        var unused = decodes(padded, decoder);
+        return padded.position() > rest.length;
+    }
+
+    /** Finds a later record, which a damaged length within this one would hide from its decoder. */
+    private static boolean holdsARecord(byte[] rest, Function<ByteReader, ?> decoder) {
+        ByteBuffer bytes = ByteBuffer.wrap(rest);
+        for (int start = 2 * Integer.BYTES; start < rest.length; start++) {
+            int length = bytes.getInt(start - 2 * Integer.BYTES);
+            // A small number and some zeros would pass for an empty record, but for the checksum.
+            if (length > 0 && length <= rest.length - start && bytes.getInt(start - Integer.BYTES) != 0) {
+                var record = new ByteReader(rest, start, length);
+                if (decodes(record, decoder) && !record.hasMore()) {
+                    return true;
+                }
             }
         }
         return false;
+    }
+
+    private static boolean decodes(ByteReader record, Function<ByteReader, ?> decoder) {
+        try {
+            var unused = decoder.apply(record);
+            return true;
+        } catch (MalformedException malformed) {
+            return false;
+        }
     }
 
     DamagedException damaged(String how) {

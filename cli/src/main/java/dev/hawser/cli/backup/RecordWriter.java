@@ -25,6 +25,8 @@ final class RecordWriter implements Closeable {
     RecordWriter(Path path, int magic) throws IOException {
         this.path = path;
         partial = Files.createTempFile(BackupFile.folderOf(path), path.getFileName() + ".", ".partial");
+        // A signal ends the process without closing this.
+        partial.toFile().deleteOnExit();
         file = FileChannel.open(partial, StandardOpenOption.WRITE);
         out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
         out.writeInt(magic);

@@ -209,7 +209,14 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                 refuseIfAny(inventory.sharesInDoubt(spool, isWanted));
             }
             return Copies.write(
-                    spool, manifest.history(), time, timeOfDay, inventory.indexes(), folder.revocations(), path);
+                    spool,
+                    manifest.history(),
+                    time,
+                    timeOfDay,
+                    inventory.indexes(),
+                    folder.revocations(),
+                    end.position(),
+                    path);
         }
     }
 

@@ -12,9 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to a file is named. Only a log's unfinished last record passes. */
 class DamageTest {
@@ -47,9 +47,6 @@ class DamageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-flipped-bit-shortens-a-continuous-backup.md",
-            withExceptions = AssertionError.class)
     void alsoIfItsRecordHasASecondFlaw() throws IOException {
         copyFormat3();
         List<Integer> starts = recordStarts();
@@ -59,6 +56,39 @@ class DamageTest {
         Files.write(files.log(1), log);
 
         assertThat(lastTime()).isEqualTo(NAMED_FAULT);
+    }
+
+    @Test
+    void garbageFromALengthOnwardsIsNamedIfARecordFollows() throws IOException {
+        copyFormat3();
+        List<Integer> starts = recordStarts();
+        byte[] sound = Files.readAllBytes(files.log(1));
+        var random = new Random(1);
+        for (int round = 0; round < 500; round++) {
+            int record = random.nextInt(starts.size() - 1);
+            int start = starts.get(record);
+            byte[] garbage = new byte[random.nextInt(starts.get(record + 1) - start)];
+            random.nextBytes(garbage);
+            ByteBuffer log = ByteBuffer.wrap(sound.clone()).put(start, garbage);
+            Files.write(
+                    files.log(1),
+                    log.putInt(start, sound.length + random.nextInt(1 << 20)).array());
+
+            assertThat(lastTime()).as("round %d", round).isEqualTo(NAMED_FAULT);
+        }
+    }
+
+    @Test
+    void anUnfinishedRecordOfFormat3IsNoDamage() throws IOException {
+        copyFormat3();
+        int endOfHead = recordStarts().get(1);
+        long size = Files.size(files.log(1));
+        for (long length = size - 1; length >= endOfHead; length -= 1 + size / 1_000) {
+            truncate(files.log(1), length);
+            assertThat(files.readLogs(1, increment -> true).fault())
+                    .as("cut at %d", length)
+                    .isNull();
+        }
     }
 
     @Test

@@ -42,6 +42,7 @@ record MadeUpFolder(BackupFolder files) {
                     Instant.ofEpochSecond(timeOfDay),
                     List.of(),
                     Revocations.NONE,
+                    HistoryPosition.START,
                     files.base(number));
         }
     }

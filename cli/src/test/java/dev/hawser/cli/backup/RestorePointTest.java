@@ -47,7 +47,15 @@ class RestorePointTest {
     private static void fill(BackupFolder folder, long aheadMicros) throws IOException {
         try (var scratch = new ScratchFile(folder.path())) {
             Instant date = instantOf(stampOf(0) + Math.max(0, aheadMicros));
-            Copies.write(scratch.newSpool(), HISTORY, timeOf(0), date, List.of(), Revocations.NONE, folder.base(1));
+            Copies.write(
+                    scratch.newSpool(),
+                    HISTORY,
+                    timeOf(0),
+                    date,
+                    List.of(),
+                    Revocations.NONE,
+                    HistoryPosition.START,
+                    folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.
         for (int commit = 1; commit <= COMMITS + 3; commit++) {

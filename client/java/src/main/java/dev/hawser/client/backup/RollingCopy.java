@@ -38,6 +38,7 @@ public final class RollingCopy implements ShareScan.Sink {
     private @Nullable IncrementReader history;
     private ToProcess.@Nullable Present moment;
     private long momentMicros;
+    private HistoryPosition reached = HistoryPosition.START;
     private boolean isDone;
 
     /** The worker may block, as the spool's scratch space does. */
@@ -55,6 +56,11 @@ public final class RollingCopy implements ShareScan.Sink {
     /** Returns the answer whose latest time is that of the finished copy. It follows every commit that was confirmed before the start. */
     public ToProcess.Present moment() {
         return Objects.requireNonNull(moment);
+    }
+
+    /** Returns how far it has read the history. Unlike the moment's time, that tells this history from one after a rollback. */
+    public HistoryPosition reached() {
+        return reached;
     }
 
     /** Dates the finished copy. The gateway's clock may be behind the leaders', so the date is never before the stamp of the copy's last commit. */
@@ -112,7 +118,8 @@ public final class RollingCopy implements ShareScan.Sink {
     private void rollForward(Increment increment) {
         long time = moment().latest();
         spool.addOverlapping(increment, time);
-        isDone = increment.through().wholeTime() >= time;
+        reached = increment.through();
+        isDone = reached.wholeTime() >= time;
         if (isDone) {
             spool.add(
                     new Increment(
