@@ -1,6 +1,6 @@
 # A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers
 
-Reports: none. Harm: wrong answer. State: partly fixed.
+Reports: none. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of the operator's tools.
 
@@ -8,12 +8,10 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 
 **Cause.** A file with commas was taken to have decimal points. Only whole numbers were examined for digits that a number would lose.
 
-**Fix.** A point is assumed only if another column shows it, and two marks in one table are refused. Digits that a number would change make their column text. `1.10` beside `1.9` stays text, and a year of two digits needs its earliest year.
+**Fix.** A point is assumed only if another column shows it, and two marks in one table are refused. Digits that a number would change make their column text. A column with a cell such as `1.10` may hold versions or prices, and holds decimals, which are right for both. A year of two digits needs its earliest year.
 
-**Cost.** Some tables need `--decimal-mark` or `--type` that did not.
+**Cost.** Some tables need `--decimal-mark` or `--type` that did not. Most columns of prices are now decimals. A `double` reads those, but an update on the leader needs a `BigDecimal`, and TypeScript without a shape gets a `Decimal`.
 
-**What is left.** Versions that all have two decimals still pass for numbers, so `1.10` is stored and printed as 1.1. Nothing tells them from prices such as `12.50`. Text or decimals would keep the zero, but would change the type of most columns of prices, and a refusal would stop most such tables.
+**What we tried first.** `1.10` stayed text only beside `1.9`. Versions that all had two decimals still lost their zero, and uneven prices were no numbers.
 
-**Test.** `CsvTest`, whose cases for these cells and whose seeded tables failed before the fix. `versionsThatAllHaveTwoDecimalsKeepTheirLastZero` is expected to fail.
-
-**For users.** A CSV column of versions that all have two decimals is read as numbers, so `1.10` becomes 1.1 unless `--type` makes it text.
+**Test.** `CsvTest`, whose cases for these cells and whose seeded tables failed before the fix. The seeded tables must keep every digit.

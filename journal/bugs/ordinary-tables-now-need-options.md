@@ -4,16 +4,16 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the fixes to the operator's tools.
 
-**For users.** A CSV table with numbers such as `24.512`, numbers in its header, or an early empty row may need the option that the refusal names.
+**For users.** A CSV table with numbers in its header needs `--header` or `--key`.
 
 **How it showed.** Four tables were refused: tonnes with three decimals, the header `Line,20,40,45`, text with an empty row after its second entry, and the prices `12.50` and `9.5`.
 
 **Cause.** The fixes for [misread numbers](an-import-misreads-numbers-in-csv.md) and [misread headers](an-import-takes-a-header-for-a-row.md) refuse whatever can be read in two ways.
 
-**Fix.** A column that may hold prices or versions stays text, which changes no digit.
+**Fix.** Uneven prices become decimals. The tonnes stay text, as a German spreadsheet writes 24512 in the same way, and the command names the option that makes them numbers. A row after an early empty row is an entry if its codes and dates have the form of its neighbour's.
 
-**Cost.** Such prices, which 0.4.0 read as numbers, need `--type` to become numbers.
+**Cost.** Such tonnes, which 0.4.0 read as numbers, need `--decimal-mark` to become numbers.
 
-**What is left.** The other three are still refused, and nothing is stored. The tonnes could stay text too. The other two look like a table without a header, and like a block of titles.
+**Why no fix exists for the header.** `Line,20,40,45` above `North,120,310,8` differs from a table without a header, which begins with `East,20,40,45`, only in the meaning of one word. A reader that takes the first [drops an entry of the second](an-import-takes-a-header-for-a-row.md), and names its fields wrongly. So one of them must be refused, and a refusal stores nothing. The same holds for a table of nothing but words with an early empty row, which is the same as one with a block of titles.
 
-**Test.** `CsvTest.whatMayBePricesOrVersionsStaysTextUntilItsTypeIsGiven` failed before the fix. `CsvTest.ordinaryTablesNeedNoOption` is expected to fail.
+**Test.** Three tests in `CsvTest` have the prices, the tonnes and the empty row. `CsvTest.aHeaderWithNumbersNeedsNoOption` is expected to fail.

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -76,11 +77,11 @@ final class CsvColumn {
 
     private @Nullable Cell ambiguous;
 
-    /** Whether it has a cell such as 1.10, whose last zero a number would lose. */
-    private boolean isPadded;
+    /** The marks with which it has a cell such as 1.10, whose last zero a float would lose. */
+    private final Set<DecimalMark> paddedWith = EnumSet.noneOf(DecimalMark.class);
 
-    private int decimals;
-    private boolean hasUnevenDecimals;
+    /** Why its numbers stay text, as a line for the user. */
+    private String doubt = "";
 
     CsvColumn(String name, int index) {
         this.name = name;
@@ -175,9 +176,10 @@ final class CsvColumn {
             return false;
         }
         hasCodes |= CODE.matcher(cell.text).matches() || !keepsItsDigits(number);
+        observePadding(cell, DecimalMark.POINT, withPoint);
+        observePadding(cell, DecimalMark.COMMA, withComma);
         if (withPoint == null || withComma == null) {
             proofs.putIfAbsent(withPoint != null ? DecimalMark.POINT : DecimalMark.COMMA, cell);
-            observeDecimals(cell, number);
         } else if (ambiguous == null && withPoint.compareTo(withComma) != 0) {
             ambiguous = cell;
         }
@@ -197,11 +199,10 @@ final class CsvColumn {
                         < 0;
     }
 
-    private void observeDecimals(Cell cell, BigDecimal number) {
-        if (number.scale() > 0 && cell.text.indexOf('e') < 0 && cell.text.indexOf('E') < 0) {
-            hasUnevenDecimals |= decimals != 0 && decimals != number.scale();
-            decimals = number.scale();
-            isPadded |= decimals > 1 && cell.text.endsWith("0");
+    private void observePadding(Cell cell, DecimalMark with, @Nullable BigDecimal number) {
+        boolean hasExponent = cell.text.indexOf('e') >= 0 || cell.text.indexOf('E') >= 0;
+        if (number != null && number.scale() > 1 && cell.text.endsWith("0") && !hasExponent) {
+            paddedWith.add(with);
         }
     }
 
@@ -212,10 +213,11 @@ final class CsvColumn {
         List<CsvColumn> numeric = columns.stream().filter(CsvColumn::isNumeric).toList();
         Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
         numeric.forEach(column -> column.proofs.forEach(inTable::putIfAbsent));
-        // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
-        boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
         for (CsvColumn column : numeric) {
-            column.mark = given != null ? given : column.findMark(file, inTable, hasPoints);
+            column.mark = given != null ? given : column.findMark(file, inTable, isSeparatedByCommas);
+            if (column.isInferred && column.type == Type.NUMBER && column.paddedWith.contains(column.mark)) {
+                column.type = Type.DECIMAL;
+            }
         }
     }
 
@@ -232,21 +234,26 @@ final class CsvColumn {
                     other.line,
                     "'%.60s' is no %s, unlike most of the column '%s'. Correct or empty the cell, or give --type '%3$s=text'"
                             .formatted(other.text, most.name().toLowerCase(Locale.ROOT), name));
-        } else if (most == Type.NUMBER && isPadded && hasUnevenDecimals) {
-            // A spreadsheet pads all numbers of a column alike, or none. These may be versions, whose last zero counts.
-            most = Type.TEXT;
         }
         type = most;
         isInferred = true;
     }
 
-    private DecimalMark findMark(TextFile file, Map<DecimalMark, Cell> inTable, boolean hasPoints) {
+    private DecimalMark findMark(TextFile file, Map<DecimalMark, Cell> inTable, boolean isSeparatedByCommas) {
+        // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
+        boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
         if (proofs.isEmpty()) {
             if (ambiguous != null && !hasPoints) {
-                throw file.badLine(
-                        ambiguous.line,
-                        "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark , or --type '%2$s=text'"
-                                .formatted(ambiguous.text, name));
+                String advice =
+                        "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark ,"
+                                .formatted(ambiguous.text, name);
+                // With commas between the cells and no other decimals, the table is an ordinary one, which must not
+                // need an option.
+                if (!isInferred || !isSeparatedByCommas || !inTable.isEmpty()) {
+                    throw file.badLine(ambiguous.line, advice + " or --type '" + name + "=text'");
+                }
+                type = Type.TEXT;
+                doubt = "Line %d: %s for numbers. The column stays text.%n".formatted(ambiguous.line, advice);
             }
             return DecimalMark.POINT;
         }
@@ -260,6 +267,10 @@ final class CsvColumn {
                             .formatted(first.getValue().text, name, other.text, other.line));
         }
         return first.getKey();
+    }
+
+    String describeDoubt() {
+        return doubt;
     }
 
     /** Returns null for an empty cell. */

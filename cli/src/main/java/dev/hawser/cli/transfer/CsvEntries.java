@@ -199,6 +199,7 @@ final class CsvEntries implements EntrySource {
     /** Says how it reads the table, so that the user can see a wrong choice. */
     String describe() {
         return table.describeSkipped()
+                + columns.stream().map(CsvColumn::describeDoubt).collect(Collectors.joining())
                 + "The header is on line %d. The key is %s, and the fields are %s."
                         .formatted(table.header().line(), join(key), join(fields));
     }

@@ -47,7 +47,7 @@ class CsvTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             t.csv | key,m,kg~a,"12,19",24.500                  | line 2: '24.500' | --decimal-mark , | a={"m":12.19,"kg":24500}
-            t.csv | key,kg~a,24.500                            | line 2: '24.500' | --decimal-mark . | a={"kg":24.5}
+            t.csv | Yard,A~On,1/9/27~,~Slot,1/9/27~A1,full | line 1: | --header 4 | A1={"Slot":"A1","1/9/27":"full"}
             t.csv | key;m;day~a;12,19;13.10                    | line 2: '12,19'  | --type day=text  | a={"m":12.19,"day":"13.10"}
             t.csv | key;length, m~a;12,19                      | line 1:          | --separator ;    | a={"length, m":12.19}
             t.tsv | key,n~a,1                                  | line 1:          | --separator ,    | a={"n":1}
@@ -76,7 +76,7 @@ class CsvTest {
             t.csv | sep=;~Yard;~;~key;n~a;1~sep=;~Yard;~;~key;n~b;2 | a={"n":1} b={"n":2}
             t.csv | slot,n~~a,1~b,2                                 | a={"slot":"a","n":1} b={"slot":"b","n":2}
             t.csv | slot,to~~a,Ulm~~b,Bonn                          | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
-            t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":12.5,"t":1.234} b={"eur":3.25,"t":2}
+            t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":{"$decimal":"12.50"},"t":1.234} b={"eur":{"$decimal":"3.25"},"t":2}
             t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
             t.csv | key,$decimal~a,1                                | a={"$record":{"$decimal":1}}
             """)
@@ -85,7 +85,6 @@ class CsvTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/an-import-misreads-numbers-in-csv.md", withExceptions = AssertionError.class)
     void versionsThatAllHaveTwoDecimalsKeepTheirLastZero() throws IOException {
         assertThat(read("t.csv", "key,v~a,1.10~b,1.11", null)
                         .get(0)
@@ -95,22 +94,44 @@ class CsvTest {
     }
 
     @Test
-    void whatMayBePricesOrVersionsStaysTextUntilItsTypeIsGiven() throws IOException {
+    void whatMayBePricesOrVersionsKeepsItsDigitsUntilItsTypeIsGiven() throws IOException {
         String table = "key,v~a,1.9~b,1.10";
 
-        assertEntries(read("t.csv", table, null), "a={\"v\":\"1.9\"} b={\"v\":\"1.10\"}");
+        assertEntries(read("t.csv", table, null), """
+                a={"v":{"$decimal":"1.9"}} b={"v":{"$decimal":"1.10"}}""");
         assertEntries(read("t.csv", table, "--type v=number"), "a={\"v\":1.9} b={\"v\":1.1}");
     }
 
     @Test
+    void numbersThatCanBeReadInTwoWaysStayTextAndTheOptionIsNamed() throws IOException {
+        String table = "key,t~a,24.512~b,8";
+
+        assertEntries(read("t.csv", table, null), "a={\"t\":\"24.512\"} b={\"t\":\"8\"}");
+        assertThat(open("t.csv", table, null).describe()).contains("'24.512'", "--decimal-mark");
+        assertEntries(read("t.csv", table, "--decimal-mark ."), "a={\"t\":24.512} b={\"t\":8}");
+        assertEntries(read("t.csv", table, "--decimal-mark ,"), "a={\"t\":24512} b={\"t\":8}");
+        assertThatThrownBy(() -> read("t.csv", table, "--type t=number"))
+                .hasMessageContainingAll("line 2: '24.512'", "--decimal-mark");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Slot,Box,Due~A1,MSKU1,1/9/2027~A2,MSKU2,1/9/2027~,,~B1,MSKU3,12/9/2027",
+                "Slot,Box,Due~A1,MSKU1,1/9/2027~,,~A2,MSKU2,1/9/2027~B1,,1/9/2027",
+                "Slot,To~,~A1,Ulm~A2,New York~B1,Bonn"
+            })
+    void anEarlyEmptyRowAmongLikeEntriesNeedsNoOption(String table) throws IOException {
+        assertThat(read("t.csv", table, null))
+                .map(entry -> entry.path("key").asText())
+                .containsExactly("A1", "A2", "B1");
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/bugs/ordinary-tables-now-need-options.md", withExceptions = AssertionError.class)
-    void ordinaryTablesNeedNoOption() {
-        assertThat(List.of(
-                        "Container,Tonnes,Tier~MSKU1,24.512,1~MSKU2,8.204,2",
-                        "Line,20,40,45~North,120,310,8~South,95,280,12",
-                        "Slot,Box,Due~A1,MSKU1,1/9/2027~A2,MSKU2,1/9/2027~,,~B1,MSKU3,1/9/2027~B2,MSKU4,1/9/2027"))
-                .allSatisfy(table ->
-                        assertThatCode(() -> read("t.csv", table, null)).doesNotThrowAnyException());
+    void aHeaderWithNumbersNeedsNoOption() {
+        assertThatCode(() -> read("t.csv", "Line,20,40,45~North,120,310,8~South,95,280,12", null))
+                .doesNotThrowAnyException();
     }
 
     @Test
@@ -131,9 +152,9 @@ class CsvTest {
     }
 
     @Test
-    void randomTablesOfAnyCountryAreReadAsTheyWereMeantOrRefused() throws IOException {
+    void randomTablesOfAnyCountryAreReadWithAllTheirDigitsOrTheDoubtIsNamed() throws IOException {
         int tables = 600;
-        int refused = 0;
+        int inDoubt = 0;
         for (int seed = 0; seed < tables; seed++) {
             var random = new Random(seed * 7_919L);
             Locale locale = List.of(Locale.US, Locale.GERMANY, Locale.FRANCE).get(random.nextInt(3));
@@ -156,27 +177,36 @@ class CsvTest {
                     table.append(separator).append(cell.contains(separator) ? '"' + cell + '"' : cell);
                 }
             }
-            List<JsonNode> entries;
+            String told;
             try {
-                entries = read("t.csv", table.toString(), null);
+                told = open("t.csv", table.toString(), null).describe();
             } catch (IllegalArgumentException doubt) {
-                refused++;
-                assertThat(doubt).as("%s", table).hasMessageContaining("--decimal-mark");
-                entries = read("t.csv", table.toString(), "--decimal-mark " + (locale.equals(Locale.US) ? "." : ","));
+                told = doubt.toString();
             }
+            boolean isInDoubt = told.contains("--decimal-mark");
+            inDoubt += isInDoubt ? 1 : 0;
+            List<JsonNode> entries = read(
+                    "t.csv",
+                    table.toString(),
+                    isInDoubt ? "--decimal-mark " + (locale.equals(Locale.US) ? "." : ",") : null);
             assertThat(entries).hasSameSizeAs(codes);
             for (int row = 0; row < entries.size(); row++) {
                 JsonNode value = entries.get(row).path("value");
                 assertThat(value.path("code").textValue()).as("%s", table).isEqualTo(codes.get(row));
-                assertThat(Stream.of(value.path("x"), value.path("y"))
-                                .map(n -> (n.isObject() ? n.path("$float") : n).asDouble()))
-                        .as("%s", table)
-                        .containsExactlyElementsOf(numbers.get(row).stream()
-                                .map(BigDecimal::doubleValue)
-                                .toList());
+                assertThatItKeeps(numbers.get(row).get(0), value.path("x"), table);
+                assertThatItKeeps(numbers.get(row).get(1), value.path("y"), table);
             }
         }
-        assertThat(refused).isBetween(1, tables / 4);
+        assertThat(inDoubt).isBetween(1, tables / 4);
+    }
+
+    /** A float prints 2.0 as 2, and 0.0002 as 2.0E-4. */
+    private static void assertThatItKeeps(BigDecimal cell, JsonNode value, CharSequence table) {
+        var stored = new BigDecimal((value.isObject() ? value.elements().next() : value).asText());
+        assertThat(stored).as("%s", table).isEqualByComparingTo(cell);
+        if (cell.scale() > 1) {
+            assertThat(stored.scale()).as("%s", table).isGreaterThanOrEqualTo(cell.scale());
+        }
     }
 
     private static void assertEntries(List<JsonNode> entries, String expected) throws IOException {
