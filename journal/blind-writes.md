@@ -8,16 +8,17 @@ A blind write must have its map's type of key, and must not destroy what its pro
 
 **The client answers for its snapshot, and the leader for what came after.**
 
-In an open share the client looks at its copy. In one that is not open, a Java run assumes that the object hides nothing and that its type of key is right, and goes on. When the body has returned, the keys are fetched, [neighbours by their range](bugs/many-blind-puts-miss-their-deadline.md). Only a wrong assumption makes the body run again, on the same snapshot. These fetches are no reads, so updates of a busy object still do not conflict.
+In an open share the client looks at its copy. In one that is not open, a Java run assumes that the object hides nothing and that its type of key is right, and goes on. When the body has returned, the keys are fetched, [many at once](bugs/scattered-blind-puts-miss-their-deadline.md). Only a wrong assumption makes the body run again, on the same snapshot. These fetches are no reads, so updates of a busy object still do not conflict.
 
-The leader denies a write as a conflict in two cases:
+The leader denies a write as a conflict in three cases:
 
-- It is the first to its map or set, and a key of another type has been written since its snapshot.
+- It is the first to its map or set, and a key of another type or form has been written since its snapshot.
 - It patches an object that has been written since its snapshot, and one of its values looks like a stored one without its digits or scale. In a put, a default in place of a stored null counts too.
+- It replaces such an object or some of its fields, and one of its values looks like a stored one without its type.
 
 A fetch that finds a collection empty waits for a prepared attempt that could still fill it at or before the snapshot. Neither side would see that one otherwise.
 
-The leader does not suspect a stored whole number, as two large counters would then conflict whenever one is the other rounded to a `float`. So a `float` can still replace a whole `double` above 16,777,216 that was written after the snapshot.
+Where the bytes do not show a program's type, the attempt declares it: the form of its keys, if they are records or dates, and the fields in which a large whole number is a `float`. A declaration travels as a guard that no object breaks. It is left out before the cluster has version 9, and if it would take the attempt over a limit.
 
 | Other option | Why not |
 |---|---|
@@ -26,4 +27,4 @@ The leader does not suspect a stored whole number, as two large counters would t
 | The leader refuses any second type of key | A backup of a map that got two types in 0.4.0 could not be restored, and a new reason needs a new protocol |
 | The leader refuses any narrower value | It cannot tell a copy from a new value, so a right write would be denied for ever |
 
-No format has changed. A client of 0.4.0 gains from both rules, but can still write with a type of key that it checked before the map was refilled.
+A client of 0.4.0 gains from the rules that need no declaration, but can still write with a type of key that it checked before the map was refilled.

@@ -1,15 +1,15 @@
-# A blind write of a `float` rounds a large whole `double` that it has not seen yet
+# A blind write of a `float` rounded a large whole `double` that it had not seen yet
 
-Reports: none. Harm: lost data. State: open.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a review of [the fix for lost digits](a-write-to-an-unopened-share-loses-digits.md).
 
 **How it showed.** A newer program stored the `double` 16,777,217. Before that commit had reached an older program, the older put the record with the `float` 16,777,216, and the last digit was lost. A moment later the same put would have kept it.
 
-**Cause.** A whole `double` is stored as an integer, and [the leader's check](../blind-writes.md) suspects no stored integer.
+**Cause.** A whole `double` is stored as an integer, and [the leader's check](../blind-writes.md) suspected no stored integer.
 
-**Why it is open.** The leader cannot tell that `float` from a `long`. If it suspected integers, blind updates of a large `long` would conflict whenever one value is the other rounded. An attempt would have to say which of its numbers are floats, which takes a change of the protocol.
+**Fix.** The leader cannot tell that `float` from a `long`. If it suspected all integers, blind updates of a large `long` would conflict whenever one value is the other rounded. So an attempt that writes such a `float` blindly now declares its field with a new guard, `FloatField`.
 
-**Test.** `EveryPathTest.andTheDigitsOfAWholeNumberThatNoFloatHolds` is expected to fail.
+**Cost.** A new guard in version 9, which is also logged with a prepared attempt. An attempt that has one takes the slower path of validation.
 
-**For users.** A blind Java write of a `float` can round a whole `double` above 16,777,216 that another program has only just stored in that field.
+**Test.** `EveryPathTest.andTheDigitsOfAWholeNumberThatNoFloatHolds` and the one after it.

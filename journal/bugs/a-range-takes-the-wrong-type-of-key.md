@@ -1,6 +1,6 @@
 # A range with the wrong record as its key looked empty, and took writes
 
-Reports: a tester. Harm: wrong answer. State: partly fixed.
+Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of a Java service.
 
@@ -8,12 +8,10 @@ Reports: a tester. Harm: wrong answer. State: partly fixed.
 
 **Cause.** All records are stored as tuples, and all dates as strings. So such a range brought no key by which to see the mistake.
 
-**Fix.** An `open` with such bounds first fetches a sample, and downloads the whole collection if that has another form. A write to a range that has no key checks a sample too, since the map may have been filled later.
+**Fix.** Open ranges carry the form of their bounds, and `Narrow` tells it to the gateway. The gateway and the client keep each key of the collection that has another form, wherever it lies. A range without keys of its own then throws, until those have gone.
 
-**Cost.** One more round trip for such an `open`, and for such a write.
+A first fix fetched a sample at the `open` and before a write. A map that was filled later still read as empty.
 
-**What is left.** Until it is opened again, a range of a map that was filled later in another form reads as empty. Its process is sent no tuple outside the bounds, and a read of a snapshot fetches nothing. The gateway would have to send each such range a sample.
+**Cost.** The gateway takes apart each changed key of such a collection that it leaves out. A catch-up after a lost connection goes through the whole collection, though it sends only the range.
 
-**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and the one after it. `norDoesItThenLookEmpty` is expected to fail.
-
-**For users.** A range with the wrong class of key reads as empty, and does not throw, if its map was filled only after the `open`.
+**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and the three after it.

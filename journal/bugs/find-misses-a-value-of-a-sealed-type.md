@@ -1,6 +1,6 @@
-# `find` misses an entry whose indexed field has a sealed type
+# `find` missed an entry whose indexed field has a sealed type
 
-Reports: 51. Harm: wrong answer. State: partly fixed.
+Reports: 51. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of the Java client.
 
@@ -8,12 +8,10 @@ Reports: 51. Harm: wrong answer. State: partly fixed.
 
 **Cause.** The value was encoded by its own class, and so without the field `$type`.
 
-**Fix.** The library cannot know whether the field is declared as the record or as its interface. So it asks for both forms at once, and gives the matches with `$type` if there are any.
+**Fix.** The library cannot know whether the field is declared as the record or as its interface. So one request carries both forms (`SoughtValues`), and the leader answers for both at one moment.
 
-**Cost.** Such a lookup takes two requests.
+A first fix sent two requests. Joining their answers would have mixed two moments, so it missed one kind if an index covered both. A cluster of 0.4.0 is still asked in that way.
 
-**What is left.** If one index covers fields of both declarations, it gives only those of the interface. Joining the two answers would mix two moments, so one request would have to carry both forms.
+**Cost.** A new form of the request in version 9.
 
-**Test.** `SoughtValuesTest`. Its `alsoIfOneIndexCoversFieldsOfBothDeclarations` is expected to fail.
-
-**For users.** If an indexed field is declared as a sealed interface in some entries and as its record in others, Java's `find` can miss the second kind.
+**Test.** `SoughtValuesTest`.

@@ -1,6 +1,6 @@
 # Java listed a time key that it could not get
 
-Reports: a tester. Harm: wrong answer. State: partly fixed.
+Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of public reports.
 
@@ -8,12 +8,12 @@ Reports: a tester. Harm: wrong answer. State: partly fixed.
 
 **Cause.** Java parsed any spelling of a time, but looks up only its own. Other languages store such a key as a string, so they cannot be held to one spelling.
 
-**Fix.** A key that does not print back as it is stored throws a `MappingException`, which gives the right spelling. So does a read or write of an absent time that is there with its minutes, its seconds, or three, six or nine digits of a fraction. The entry can still be read and moved with string keys.
+**Fix.** A key that does not print back as it is stored throws a `MappingException`, which gives the right spelling. So does a read or write of an absent time that is there in another spelling: with any number of zeros, in small letters, or with any offset in minutes. The entry can still be read and moved with string keys.
 
-**Cost.** A miss on a time key looks at up to four more keys. In a share that is not open, those are fetched.
+One search, `TimeSpellings`, serves the client's copy and the leader. It follows only the beginnings that some stored key has. An instant with an offset can lie anywhere in 36 hours, so both sides note which collections have had such a key, and search minute by minute only in those. A transaction on a range asks the leader too. A snapshot of a range answers only for the stored keys within its bounds.
 
-**What is left.** A miss tries only those spellings. Java parses others too, such as an instant with an offset, and there are too many to try. Listing such a key throws, but a `get` misses it, and a `put` books its time again.
+A first fix tried five spellings by name, and took the rest for too many. It missed `+00:00`, which is what Python writes. Java also parses the hour 24, a leap second and an offset with seconds. No library prints an instant so, and such a text counts as any other that is no key of the map: listing it throws.
 
-**Test.** `KeyTypesTest.aTimeThatAnotherLanguageHasSpelledItsOwnWayIsNeitherListedNorMissed`. `anInstantThatIsSpelledWithAnOffsetIsNotBookedAgain` is expected to fail.
+**Cost.** A miss on a time key takes a few ordered look-ups, or up to some thousands in a dense map that has offsets. In a transaction on a range it takes one more round trip. Each new key is scanned for an offset.
 
-**For users.** Java's `get` and `put` miss a time key that another language has stored in a rarer spelling, such as an instant with `+00:00` for `Z`.
+**Test.** `TimeSpellingsTest` draws spellings. `KeyTypesTest.aTimeThatAnotherLanguageHasSpelledItsOwnWayIsNeitherListedNorMissed` and `anInstantThatIsSpelledWithAnOffsetIsNotBookedAgain` take every path.

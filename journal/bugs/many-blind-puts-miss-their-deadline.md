@@ -10,6 +10,6 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Fix.** Both clients sort a collection's keys, split them into 32 batches, and fetch the range of each. A fetch takes at most four objects for each key, and the keys that it has not reached are split again. The leader [ends such an answer before a key in doubt](one-doubt-stops-typescript-puts-to-other-keys.md), so that an unrelated doubt stops nothing.
 
-**Cost.** Keys that are scattered among many others still take about a fetch each, with 256 to a round trip. The changelog says so. Only a new message that names many keys would spare that.
+**Cost.** Keys that are scattered among many others still took about a fetch each, which was [fixed later](scattered-blind-puts-miss-their-deadline.md).
 
 **Test.** `RemoteShareTest.manyBlindPutsShareTheirFetches`, and its twin in `glimpses.test.ts`. The tests after them check that no key is skipped.

@@ -1,6 +1,6 @@
 # Two programs filled an empty map with different types of key
 
-Reports: K5. Harm: wrong answer. State: partly fixed.
+Reports: K5. Harm: wrong answer. State: fixed.
 
 **Found by** a review. A tester of the clients then did the same with a single commit.
 
@@ -10,10 +10,8 @@ Reports: K5. Harm: wrong answer. State: partly fixed.
 
 **Fix.** The leader denies the first write to a map or set as a conflict if a key of another type has been written since its snapshot, and has it wait for one that is prepared. Its next run then throws. Both clients and HTTP count a transaction's own writes. See [blind writes](../blind-writes.md).
 
-**Cost.** The leader hashes the collection's name for each write. A name that is used with two types of key in different shares of one group takes the slower path of validation.
+That knew only the four stored types, so two records, or two kinds of date, could still meet. A Java attempt now declares the form of its keys with a new guard, `KeysOfForm`, and a run judges by its own first key. The leader could not compare tuples unasked, since a TypeScript program may mix their lengths on purpose.
 
-**What is left.** Both checks know the four stored types, and no classes. So two different records, which are both tuples, can still meet in a map that was empty, by a race or in one transaction. Listing the other's key then throws. The leader could compare the parts of tuples, and a run could take its own first key as the sample. Neither has been built.
+**Cost.** The leader hashes the collection's name for each write. A name that is used with two types of key in different shares of one group takes the slower path of validation. So does an attempt that writes under a record or a date, unless it has just read an entry of that collection.
 
-**Test.** `UnseenWritesTest` draws races, prepared attempts and changes of leader. `KeyTypesTest`, `key-types.test.ts` and `test_one_commit_with_two_types_of_key` use the clients. `KeyTypesTest.norWithTwoRecords` and `ofTwoRecordsThatRaceForAnEmptyMapOnlyOneWins` are expected to fail.
-
-**For users.** An empty map can get keys of two different record classes, by a race or in one transaction, and Java then cannot list it.
+**Test.** `UnseenWritesTest` draws races, prepared attempts and changes of leader. `KeyTypesTest`, `key-types.test.ts` and `test_one_commit_with_two_types_of_key` use the clients.

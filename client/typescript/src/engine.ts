@@ -4,6 +4,7 @@ import { Requests } from './connection/requests.js';
 import type { SocketOpener } from './connection/socket.js';
 import type { Tokens } from './connection/tokens.js';
 import { errorFor, refusalFor } from './errors.js';
+import { FIRST_VERSION_WITH_KEYS } from './kernel/selection.js';
 import { LeaseKeeper } from './lease-keeper.js';
 import type { ShortcutAnswer } from './shortcut/shortcut.js';
 import { type ShortcutListener, type ShortcutPolicy, Shortcuts } from './shortcut/shortcuts.js';
@@ -202,7 +203,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.tickListeners.notify();
   }
 
-  #onWelcome({ owner, commitLimit }: Incoming<'welcome'>): void {
+  #onWelcome({ owner, commitLimit, version = 0 }: Incoming<'welcome'>): void {
+    this.calls.fetcher.mayNameKeys ||= version >= FIRST_VERSION_WITH_KEYS;
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);

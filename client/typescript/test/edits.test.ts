@@ -95,13 +95,21 @@ test.for<[string, unknown, unknown, Edit]>([
   expect(await race(name, before, newer, edit)).toMatchObject({ failure: refusal, stored: newer });
 });
 
-// journal/bugs/a-blind-typescript-write-races-a-change-of-type.md
-test.fails('a blind update keeps a decimal that has replaced a number since its snapshot', async () => {
+test('a blind update keeps a decimal that has replaced a number since its snapshot', async () => {
   const edit: Edit = (tx, boxes) => shaped(boxes).update(tx, 'a', { set: { kg: 0.25 } });
 
   const { stored } = await race('widening', { kg: 1.5 }, { kg: new Decimal('1.50') }, edit);
 
   expect(stored).toEqual({ kg: new Decimal('0.25') });
+});
+
+test('nor does a blind put turn an instant back into the text that it was at its snapshot', async () => {
+  const { failure, stored } = await race('dating', 'soon', new Instant(0, 0), (tx, boxes) =>
+    boxes.put(tx, 'a', 'later'),
+  );
+
+  expect(failure).toBeInstanceOf(MappingError);
+  expect(stored).toEqual(new Instant(0, 0));
 });
 
 test('a refusal that rests on a stale copy does not stand', async () => {

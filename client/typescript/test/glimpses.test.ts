@@ -25,6 +25,23 @@ test('many blind puts share their fetches', async () => {
   expect(fetches.mock.calls.length).toBeLessThan(64);
 });
 
+test('so do those whose keys are scattered among others', async () => {
+  const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
+  const stored = (await owner.create('glimpses/scattered')).map('n', 'integer');
+  await owner.transact((tx) => {
+    for (let key = 0; key < 3000; key++) stored.put(tx, key, key);
+  });
+  const remote = (await stranger.remote('glimpses/scattered')).map('n', 'integer');
+  const fetches = vi.spyOn(Fetcher.prototype, 'fetch');
+  onTestFinished(() => fetches.mockRestore());
+
+  await stranger.transact((tx) => {
+    for (let key = 0; key < 3000; key += 10) remote.put(tx, key, 0);
+  });
+
+  expect(fetches.mock.calls.length).toBeLessThan(8);
+});
+
 test.each([1, 5, 29])('each of many blind puts sees what it replaces, if their keys are %i apart', async (gap) => {
   const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
   const stored = (await owner.create(`glimpses/${gap}`)).map('n', 'integer');

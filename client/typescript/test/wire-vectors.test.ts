@@ -171,6 +171,15 @@ const toGateway: ToGateway[] = [
   { kind: 'overloaded' },
   { kind: 'mayFallSilent', micros: 70_000 },
   { kind: 'keepLease', share: 'yard', token: -42n, ends: true },
+  {
+    kind: 'fetch',
+    request: 8,
+    share: 'a',
+    generation: 2,
+    time: 300,
+    latest: true,
+    selection: { from: 'a', to: 'b\0', limit: Infinity, backwards: false, keys: ['a', 'b'] },
+  },
   { kind: 'narrow', share: 'yard', ranges: [{ from: 'a', to: 'b' }] },
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
@@ -276,6 +285,7 @@ test('every message to a gateway has the bytes that Java gives it', () => {
     if (message.kind === 'submit' && 'delivered' in message.attempt.acknowledgement) return 'submitWithDeliveries';
     if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
+    if (message.kind === 'fetch' && message.selection.keys) return 'fetchKeys';
     if (message.kind === 'resolve' && message.attempt) return 'resolveAnAttempt';
     if (message.kind === 'submit' && message.label) return 'submitWithALabel';
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;

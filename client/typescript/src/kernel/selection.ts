@@ -4,7 +4,12 @@ import { type Key, type KeyRange, rangeOf, type Span, successor } from './keys.j
 export interface Selection extends KeyRange {
   readonly limit: number;
   readonly backwards: boolean;
+  /** If given, only their objects are selected. They rise, and lie in the range. */
+  readonly keys?: readonly Key[];
 }
+
+export const FIRST_VERSION_WITH_KEYS = 9;
+export const MAX_KEYS = 1_000;
 
 export const allOf = (span: Span): Selection => ({
   ...rangeOf(span),

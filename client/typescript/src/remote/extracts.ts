@@ -27,6 +27,8 @@ const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
+  /** Whether a welcome has said that the cluster reads a selection of keys. */
+  mayNameKeys = false;
   readonly #places = new Map<string, Place>();
 
   constructor(private readonly requests: Requests) {}

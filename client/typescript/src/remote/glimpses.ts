@@ -1,5 +1,6 @@
 import { type Key, successor } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
+import { MAX_KEYS } from '../kernel/selection.js';
 import type { Entry } from '../kernel/tree.js';
 import { readChange } from '../kernel/writes.js';
 import { entryOf } from '../transaction/lost-fields.js';
@@ -8,6 +9,7 @@ import { type Fetcher, isOutage, type Need } from './extracts.js';
 
 const BATCHES_PER_SPLIT = 32;
 const OBJECTS_PER_KEY = 4;
+const MAX_BATCH_BYTES = 32 << 10;
 const WEIGHT_AT_ONCE = 256;
 /** A gateway sets so much more memory aside for a range than for one key. */
 const WEIGHT_OF_A_RANGE = 8;
@@ -39,12 +41,17 @@ export class Glimpses {
   }
 
   /**
-   * One fetch asks for the range of a batch of neighbouring keys. If too many other objects lie between them, the keys that it has not
-   * reached are split into smaller batches.
+   * One fetch names a batch of keys, and those that its answer has not reached are split into smaller batches. A cluster of 0.4.0 is asked
+   * for the range of each batch instead.
    */
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
     const look: Look = (need) => lookAt(fetcher, need, untilMs);
-    const unsent = [...needs.filter(isSample).map((need) => [need]), ...byCollection(needs).flatMap(split)];
+    const { mayNameKeys } = fetcher;
+    const batchesOf = (sorted: Need[], reach: number) => split(sorted, mayNameKeys ? reach : 1);
+    const unsent = [
+      ...needs.filter(isSample).map((need) => [need]),
+      ...byCollection(needs).flatMap((sorted) => batchesOf(sorted, MAX_KEYS)),
+    ];
     for (let next = 0; next < unsent.length;) {
       const round: Need[][] = [];
       for (let weight = 0; next < unsent.length && weight < WEIGHT_AT_ONCE; next++) {
@@ -53,18 +60,23 @@ export class Glimpses {
       }
       await Promise.all(
         round.map(async (batch) => {
-          if (isSample(batch[0]!)) this.#found.set(labelOf(batch[0]!), await sampleFor(batch[0]!, look));
-          else unsent.push(...split(await this.#fetchKeys(batch, look)));
+          if (isSample(batch[0]!)) return void this.#found.set(labelOf(batch[0]!), await sampleFor(batch[0]!, look));
+          const rest = await this.#fetchKeys(batch, look, mayNameKeys);
+          unsent.push(...batchesOf(rest, batch.length - rest.length));
         }),
       );
     }
   }
 
   /** Returns the needs that the answer has not reached. */
-  async #fetchKeys(batch: Need[], look: Look): Promise<Need[]> {
+  async #fetchKeys(batch: Need[], look: Look, mayNameKeys: boolean): Promise<Need[]> {
     const { share, selection } = batch[0]!;
     const limit = batch.length === 1 ? 1 : OBJECTS_PER_KEY * batch.length;
-    const { entries, end } = await look({ share, selection: { ...selection, to: batch.at(-1)!.selection.to, limit } });
+    const named = mayNameKeys && batch.length > 1 && { keys: batch.map(keyOf) };
+    const { entries, end } = await look({
+      share,
+      selection: { ...selection, to: batch.at(-1)!.selection.to, limit, ...named },
+    });
     const byKey = new Map(entries.map((entry) => [entry.key, [entry]]));
     for (const need of batch) if (keyOf(need) < end) this.#found.set(labelOf(need), byKey.get(keyOf(need)) ?? []);
     return batch.filter((need) => keyOf(need) >= end);
@@ -101,8 +113,11 @@ function byCollection(needs: readonly Need[]): Need[][] {
   return [...groups.values()].map((byKey) => [...byKey.keys()].sort().map((key) => byKey.get(key)!));
 }
 
-function split(sorted: Need[]): Need[][] {
-  const [size, batches] = [Math.ceil(sorted.length / BATCHES_PER_SPLIT), [] as Need[][]];
+/** Takes how many keys an answer is likely to reach. */
+function split(sorted: Need[], reach: number): Need[][] {
+  const longest = sorted.reduce((most, need) => Math.max(most, keyOf(need).length), 1);
+  const wanted = Math.max(Math.ceil(sorted.length / BATCHES_PER_SPLIT), reach);
+  const [size, batches] = [Math.min(wanted, MAX_KEYS, Math.floor(MAX_BATCH_BYTES / longest)), [] as Need[][]];
   for (let from = 0; from < sorted.length; from += size) batches.push(sorted.slice(from, from + size));
   return batches;
 }

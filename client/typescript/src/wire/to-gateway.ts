@@ -151,11 +151,13 @@ function write(out: Writer, message: ToGateway): Writer {
         .varint(generation + 1)
         .varint(time)
         .bool(latest);
-      return out
+      out
         .key(selection.from)
         .key(selection.to)
-        .varint(Math.min(Math.ceil(selection.limit), 0x7fffffff))
-        .bool(selection.backwards);
+        .varint(Math.min(Math.ceil(selection.limit), 0x7fffffff));
+      return selection.keys
+        ? out.byte(173).list(selection.keys, (list, key) => list.key(key))
+        : out.bool(selection.backwards);
     }
     case 'askPresent':
       return out.byte(85).varint(message.request).string(message.pattern).varint(message.knownVersion);

@@ -15,7 +15,6 @@ import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.raw.InsideBody;
-import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.remote.Fetcher;
 import dev.hawser.client.threads.Inbox;
@@ -25,7 +24,7 @@ import dev.hawser.client.view.Views;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.KeyRanges;
-import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.lookup.SoughtValues;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -94,33 +93,11 @@ final class Questions {
                 }));
     }
 
-    /** Opens all of a collection whose keys have another form than its bounds, so that a read with those throws. */
     CompletableFuture<List<Share>> openRanges(String name, List<Range> ranges) {
-        KeyRanges asked = Ranges.keysOf(ranges);
-        List<KeyTypeCheck> checks = Ranges.checksOf(ranges);
+        KeyRanges keys = Ranges.keysOf(ranges);
         return ifSendable(
                 List.of(name),
-                () -> onLoop(result -> {
-                    long deadlineMicros = loop.nowMicros() + timeoutMicros;
-                    var needed = CompletableFuture.completedFuture(asked);
-                    for (KeyTypeCheck check : checks) {
-                        Selection probe = Selection.of(KeyTypeCheck.probeOf(check.keys));
-                        needed = needed.thenCombine(
-                                fetchSender(0).fetch(name, ToGateway.Fetch.ANY_GENERATION, 0, false, probe),
-                                (keys, fetched) ->
-                                        check.accepts(fetched.extract().sample())
-                                                ? keys
-                                                : keys.union(KeyRanges.of(List.of(check.keys.range()))));
-                    }
-                    var unused = needed.whenComplete((keys, failure) -> {
-                        if (failure != null) {
-                            result.completeExceptionally(unwrapped(failure));
-                        } else if (!result.isDone()) {
-                            openings.open(
-                                    List.of(name), keys, false, Math.max(1, deadlineMicros - loop.nowMicros()), result);
-                        }
-                    });
-                }));
+                () -> onLoop(result -> openings.open(List.of(name), keys, false, timeoutMicros, result)));
     }
 
     /** Any process's deletion that got no answer may still be on its way, and must not strike a share that this returns. */
@@ -200,8 +177,14 @@ final class Questions {
                         found.hits().stream().<Match>map(StoredMatch::new).toList());
     }
 
-    /** Gives the matches of the first form that has any. Answers of several moments are not joined. */
+    /** Takes one or two forms. Answers of several moments cannot be joined, so a cluster of 0.4.0 gives those of the first that has any. */
     CompletableFuture<List<Match>> lookUpAny(String index, List<byte[]> forms) {
+        if (forms.size() == 2 && connection.speaks(SoughtValues.FIRST_VERSION_WITH_TWO)) {
+            byte[] both = SoughtValues.either(forms.get(0), forms.get(1));
+            if (both.length <= Fields.MAX_OBJECT_BYTES) {
+                return lookUp(index, both);
+            }
+        }
         return forms.stream()
                 .map(form -> lookUp(index, form))
                 .reduce((first, second) -> first.thenCombine(second, (some, others) -> some.isEmpty() ? others : some))

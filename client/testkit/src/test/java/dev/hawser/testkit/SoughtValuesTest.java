@@ -14,7 +14,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What has been stored is found by the input that stored it. */
 class SoughtValuesTest {
@@ -55,9 +54,6 @@ class SoughtValuesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/find-misses-a-value-of-a-sealed-type.md",
-            withExceptions = AssertionError.class)
     void alsoIfOneIndexCoversFieldsOfBothDeclarations() throws Exception {
         record Anywhere(Place place) {}
         record Stacked(Slot place) {}

@@ -6,9 +6,10 @@ import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
 import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.ShareReader;
-import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.KeyForm;
+import dev.hawser.kernel.values.KeyForm.Part;
 import dev.hawser.kernel.values.KeyType;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Type;
@@ -41,15 +42,15 @@ final class KeyClass<K> {
             new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
     private static final Map<Class<?>, Splitter> SCALARS = Map.ofEntries(
-            Map.entry(String.class, new Scalar(KeyType.STRING, Form.ANY, key -> (String) key, part -> (String) part)),
-            Map.entry(UUID.class, new Scalar(KeyType.UUID, Form.ANY, key -> (UUID) key, part -> (UUID) part)),
+            Map.entry(String.class, new Scalar(Part.STRING, key -> (String) key)),
+            Map.entry(UUID.class, new Scalar(Part.UUID, key -> (UUID) key)),
             Map.entry(Long.class, whole(part -> (Long) part)),
             Map.entry(Integer.class, whole(part -> Math.toIntExact((Long) part))),
-            Map.entry(LocalDate.class, text(Form.DATE, key -> dated(key.toString()), LocalDate::parse)),
-            Map.entry(LocalDateTime.class, text(Form.TIME, key -> dated(key.toString()), LocalDateTime::parse)),
-            Map.entry(YearMonth.class, text(Form.DATE, key -> dated(key.toString()), YearMonth::parse)),
-            Map.entry(LocalTime.class, text(Form.TIME, Object::toString, LocalTime::parse)),
-            Map.entry(Instant.class, text(Form.TIME, key -> dated(INSTANT.format((Instant) key)), Instant::parse)));
+            Map.entry(LocalDate.class, new Scalar(Part.DATE, key -> dated(key.toString()))),
+            Map.entry(LocalDateTime.class, new Scalar(Part.DATE_TIME, key -> dated(key.toString()))),
+            Map.entry(YearMonth.class, new Scalar(Part.MONTH, key -> dated(key.toString()))),
+            Map.entry(LocalTime.class, new Scalar(Part.TIME, Object::toString)),
+            Map.entry(Instant.class, new Scalar(Part.INSTANT, key -> dated(INSTANT.format((Instant) key)))));
 
     private static final ByClass<KeyClass<?>> BY_CLASS = new ByClass<>() {
         @Override
@@ -60,14 +61,14 @@ final class KeyClass<K> {
 
     private final Class<K> type;
     private final Splitter splitter;
-    private final List<Scalar> scalars;
+    private final List<Part> kinds;
     private final boolean hasTime;
 
     private KeyClass(Class<K> type) {
         this.type = type;
         splitter = splitterOf(type, List.of());
-        scalars = splitter.scalars().toList();
-        hasTime = scalars.stream().anyMatch(scalar -> scalar.form() == Form.TIME);
+        kinds = splitter.scalars().map(Scalar::kind).toList();
+        hasTime = kinds.stream().anyMatch(Part::hasSpellings);
     }
 
     @SuppressWarnings("unchecked")
@@ -76,51 +77,31 @@ final class KeyClass<K> {
     }
 
     KeyType stored() {
-        return splitter instanceof Scalar scalar ? scalar.stored() : KeyType.TUPLE;
+        return splitter instanceof Scalar scalar ? scalar.kind().stored : KeyType.TUPLE;
     }
 
     /** Many classes are stored as strings or as tuples, so that only a key's form shows whether a date or a record is the right one. */
     boolean hasOwnForm() {
-        return stored() == KeyType.TUPLE || scalars.get(0).form() != Form.ANY;
+        return stored() == KeyType.TUPLE || kinds.get(0).isDateOrTime();
+    }
+
+    KeyForm formIn(CollectionKey collection) {
+        return new KeyForm(collection.prefix(), kinds);
     }
 
     /** The check builds no key, since a constant that this version lacks, or a value or spelling that it rejects, is no sign of another type. */
     KeyTypeCheck checkFor(CollectionKey collection) {
-        return new KeyTypeCheck(
-                collection, hasOwnForm() ? sample -> explaining(sample, () -> partsOf(collection, sample)) : null);
+        return new KeyTypeCheck(collection, hasOwnForm() ? formIn(collection) : null, type);
     }
 
     /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */
     Key locate(Supplier<ShareReader> reader, CollectionKey collection, K key) {
         Key stored = store(collection, key);
-        if (!hasTime || holds(reader.get(), stored, false)) {
-            return stored;
-        }
-        ShareReader share = reader.get();
-        for (int precision : TimeSpellings.PRECISIONS) {
-            List<Object> parts = new ArrayList<>();
-            splitter.split(key, parts);
-            for (int i = 0; i < parts.size(); i++) {
-                if (scalars.get(i).form() == Form.TIME) {
-                    parts.set(i, TimeSpellings.with(precision, (String) parts.get(i)));
-                }
-            }
-            Key other = collection.prefix().plus(stored().encode(splitter instanceof Scalar ? parts.get(0) : parts));
-            if (!other.equals(stored)
-                    && other.length() <= Key.MAX_BYTES
-                    && holds(share, other, true)
-                    && share.get(other) != null) {
-                var unused = in(collection, other);
-            }
+        Key other = hasTime ? reader.get().otherSpellingOf(stored) : null;
+        if (other != null) {
+            var unused = in(collection, other);
         }
         return stored;
-    }
-
-    private static boolean holds(ShareReader share, Key key, boolean matters) {
-        return (share instanceof ShareWriter writer
-                        ? writer.look(key, any -> matters)
-                        : share.base().contents().get(key))
-                != null;
     }
 
     /** Returns the key under which the collection stores this one. */
@@ -137,30 +118,10 @@ final class KeyClass<K> {
     /** Undoes {@link #store}. */
     @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
     K in(CollectionKey collection, Key stored) {
-        return (K) explaining(
-                stored, () -> splitter.join(partsOf(collection, stored).iterator()));
-    }
-
-    /** Takes a stored key apart, and throws unless its parts have the number, types and forms of this class's. */
-    private List<?> partsOf(CollectionKey collection, Key stored) {
-        Object entry = collection.entryOf(stored);
-        List<?> parts = entry instanceof List<?> tuple ? tuple : List.of(entry);
-        if (parts.size() != scalars.size()) {
-            throw new IllegalArgumentException(
-                    "It has too " + (parts.size() < scalars.size() ? "few" : "many") + " parts.");
-        }
-        for (int i = 0; i < parts.size(); i++) {
-            scalars.get(i).requireForm(parts.get(i));
-        }
-        return parts;
-    }
-
-    private Object explaining(Key stored, Supplier<Object> reading) {
         try {
-            return reading.get();
+            return (K) splitter.join(formIn(collection).partsOf(stored).iterator());
         } catch (RuntimeException e) {
-            throw new MappingException(
-                    "The key " + CollectionKey.describe(stored) + " is no " + type.getSimpleName() + ": " + e, e);
+            throw KeyTypeCheck.isNo(type, stored, e);
         }
     }
 
@@ -172,13 +133,13 @@ final class KeyClass<K> {
         if (type.isEnum()) {
             Map<String, Object> byName = new HashMap<>();
             Stream.of(type.getEnumConstants()).forEach(constant -> byName.put(((Enum<?>) constant).name(), constant));
-            return text(
-                    Form.ANY,
+            return new Scalar(
+                    Part.STRING,
                     key -> {
                         ObjectMapper.requireWhole(key);
                         return ((Enum<?>) key).name();
                     },
-                    name -> Objects.requireNonNull(byName.get(name), "This version lacks that constant."));
+                    name -> Objects.requireNonNull(byName.get((String) name), "This version lacks that constant."));
         }
         Shape shape = enclosing.contains(type) ? null : Shape.of(type);
         if (shape == null || shape.properties().isEmpty()) {
@@ -203,11 +164,7 @@ final class KeyClass<K> {
     }
 
     private static Scalar whole(Function<Object, Object> narrow) {
-        return new Scalar(KeyType.INTEGER, Form.ANY, key -> ((Number) key).longValue(), narrow);
-    }
-
-    private static Scalar text(Form form, Function<Object, String> format, Function<String, Object> parse) {
-        return new Scalar(KeyType.STRING, form, format::apply, part -> parse.apply((String) part));
+        return new Scalar(Part.INTEGER, key -> ((Number) key).longValue(), narrow);
     }
 
     /** Text with a sign or a fifth digit in its year would sort out of order. */
@@ -227,15 +184,12 @@ final class KeyClass<K> {
         Stream<Scalar> scalars();
     }
 
-    /** Which values of its stored type a part can have. */
-    private enum Form {
-        ANY,
-        DATE,
-        TIME
-    }
-
-    private record Scalar(KeyType stored, Form form, Function<Object, Object> toPart, Function<Object, Object> fromPart)
+    private record Scalar(Part kind, Function<Object, Object> toPart, Function<Object, Object> fromPart)
             implements Splitter {
+        Scalar(Part kind, Function<Object, Object> toPart) {
+            this(kind, toPart, kind::read);
+        }
+
         @Override
         public void split(Object key, List<Object> parts) {
             parts.add(toPart.apply(key));
@@ -245,7 +199,7 @@ final class KeyClass<K> {
         public Object join(Iterator<?> parts) {
             Object part = parts.next();
             Object key = fromPart.apply(part);
-            Object own = form == Form.ANY ? part : toPart.apply(key);
+            Object own = kind.isDateOrTime() ? toPart.apply(key) : part;
             if (!own.equals(part)) {
                 throw new IllegalArgumentException("Its writer must spell that as " + own
                         + ". To move the entry, open its collection with strings for times.");
@@ -256,18 +210,6 @@ final class KeyClass<K> {
         @Override
         public Stream<Scalar> scalars() {
             return Stream.of(this);
-        }
-
-        void requireForm(Object part) {
-            KeyType found =
-                    part instanceof String ? KeyType.STRING : part instanceof UUID ? KeyType.UUID : KeyType.INTEGER;
-            if (found != stored) {
-                throw new IllegalArgumentException(
-                        "It has the " + found + " " + part + " where " + stored + " belongs.");
-            }
-            if (form != Form.ANY) {
-                var unused = fromPart.apply(part);
-            }
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.Range;
-import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.KeyType;
 import dev.hawser.kernel.values.LeaseNote;
 import java.util.ArrayList;
@@ -33,11 +33,11 @@ public final class Ranges {
                 }
             }
         }
-        return KeyRanges.of(keys);
+        return KeyRanges.of(keys).withForms(formsOf(ranges));
     }
 
-    /** Returns the checks of the maps and sets whose bounds may be of the wrong class, though they are stored as its keys are. */
-    public static List<KeyTypeCheck> checksOf(List<Range> ranges) {
+    /** Returns the forms of the maps and sets whose bounds may be of the wrong class, though they are stored as its keys are. */
+    private static List<KeyForm> formsOf(List<Range> ranges) {
         record Use(String collection, KeyClass<Object> keys) {}
         return ranges.stream()
                 .flatMap(range -> Stream.ofNullable(range.from() != null ? range.from() : range.to())
@@ -45,7 +45,7 @@ public final class Ranges {
                 .filter(use -> use.keys.hasOwnForm())
                 .distinct()
                 .flatMap(use -> kindsWith(use.keys.stored()).stream()
-                        .map(kind -> use.keys.checkFor(CollectionKey.of(use.collection, kind))))
+                        .map(kind -> use.keys.formIn(CollectionKey.of(use.collection, kind))))
                 .toList();
     }
 

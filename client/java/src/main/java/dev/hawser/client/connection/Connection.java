@@ -50,6 +50,7 @@ public final class Connection {
     private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
     private volatile long cluster;
+    private volatile int version;
     private volatile boolean hasOverloadToReport;
 
     public Connection(ClientSettings settings, Loop loop, Dialer dialer, Listener listener) {
@@ -152,6 +153,11 @@ public final class Connection {
     /** Returns the cluster's id, or 0 before the first welcome. */
     public long cluster() {
         return cluster;
+    }
+
+    /** Tells whether a welcome has named the version. All servers then read it, and a cluster never goes back. Any thread may ask. */
+    public boolean speaks(int wanted) {
+        return version >= wanted;
     }
 
     public ToGateway.Hello completed(ToGateway.Hello hello) {
@@ -456,6 +462,7 @@ public final class Connection {
             addresses().onMovedOver(from.address());
         }
         cluster = welcome.cluster();
+        version = Math.max(version, welcome.version());
         addresses().onWelcomed();
         failures.onWelcomed();
         probes.onWelcome();

@@ -17,6 +17,7 @@ final class Fold {
     private static final int PAGES_PER_PAUSE = 16;
 
     private final SortedChanges changes;
+    private final long offsetMarks;
     private final TreeEditor<byte[]> byBound;
     private final PageWriter writer = new PageWriter();
     private final Workpiece object = new Workpiece();
@@ -35,6 +36,7 @@ final class Fold {
         walk = new PageWalk(base.byBound, changes.key(0));
         size = base.size();
         bytes = base.bytes();
+        offsetMarks = base.offsetMarks | changes.offsetMarks();
     }
 
     /** Runs the task after every few pages. */
@@ -53,7 +55,7 @@ final class Fold {
             }
             putPages(bound, writer.takePages());
         }
-        return new Pages(byBound.freeze(), size, bytes);
+        return new Pages(byBound.freeze(), size, bytes, offsetMarks);
     }
 
     /** Gives the writer the walk's page, with the changes that belong to it. */

@@ -3,6 +3,7 @@ package dev.hawser.client.copy;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.kernel.values.TimeSpellings;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -64,6 +65,14 @@ final class SortedChanges {
     boolean isBelow(int index, Key key) {
         long place = places[index];
         return Arrays.compareUnsigned(array, keyStart(place), keyEnd(place), key.bytes(), 0, key.length()) < 0;
+    }
+
+    long offsetMarks() {
+        long marks = 0;
+        for (int i = 0; i < count; i++) {
+            marks |= TimeSpellings.offsetMark(array, keyStart(places[i]), keyEnd(places[i]));
+        }
+        return marks;
     }
 
     boolean repeatsKey(int index) {

@@ -43,7 +43,7 @@ final class Originals {
     record Place(ShareWriter share, Key key) {
         /** Makes the run's outcome depend on the object, as a verdict has rested on it. */
         void read() {
-            share.dependOn(key);
+            share.restOn(key);
         }
 
         @Override
@@ -138,7 +138,7 @@ final class Originals {
         for (Class<?> type : held) {
             Family family = families.get(type);
             if (family != null && family.hasBuiltRecord) {
-                share.dependOn(key);
+                share.restOn(key);
                 return;
             }
         }
@@ -171,7 +171,7 @@ final class Originals {
             family.hasBuiltRecord = true;
             for (BlindRemoval removal : blindRemovals) {
                 if (removal.families().contains(type.family())) {
-                    removal.share().dependOn(removal.key());
+                    removal.share().restOn(removal.key());
                 }
             }
         }

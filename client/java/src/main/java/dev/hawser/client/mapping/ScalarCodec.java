@@ -78,6 +78,17 @@ record ScalarCodec(
         return Tag.NULL.marks(stored) ? whenNull != null : isInexact != null && isInexact.test(stored);
     }
 
+    /** Tells whether the codec is that of a float, or of a collection of them. */
+    static boolean hasFloats(Codec codec) {
+        return codec instanceof ScalarCodec scalar
+                ? scalar.decoder.equals(Objects.requireNonNull(BY_TYPE.get(Float.class)).decoder)
+                : !(codec instanceof FieldsCodec) && codec.parts().stream().anyMatch(ScalarCodec::hasFloats);
+    }
+
+    static boolean isLargeWholeFloat(Codec leaf, Slice value) {
+        return hasFloats(leaf) && Tag.INTEGER.marks(value) && Math.ulp((float) Values.toLong(value)) > 1;
+    }
+
     private static boolean isNumber(Slice value) {
         return Tag.INTEGER.marks(value) || Tag.FLOAT.marks(value) || Tag.DECIMAL.marks(value);
     }

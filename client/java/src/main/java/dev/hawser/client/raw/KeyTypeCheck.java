@@ -1,11 +1,14 @@
 package dev.hawser.client.raw;
 
 import dev.hawser.MappingException;
-import dev.hawser.client.copy.Contents;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.values.CollectionKey;
-import java.util.function.Consumer;
+import dev.hawser.kernel.values.KeyForm;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,19 +19,21 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTypeCheck {
     public final CollectionKey keys;
     private final boolean hasChoiceOfKeys;
-    private final @Nullable Consumer<Key> requireForm;
+    final @Nullable KeyForm form;
+    private final Class<?> keyClass;
 
     /** A verdict lasts only for the copy that proved it. Threads may race on this, which only repeats the check. */
     private @Nullable Object provedBy;
 
     public KeyTypeCheck(CollectionKey keys) {
-        this(keys, null);
+        this(keys, null, Object.class);
     }
 
-    /** Takes what throws for a string or tuple of another form, if the program's keys are of a special one, such as dates. */
-    public KeyTypeCheck(CollectionKey keys, @Nullable Consumer<Key> requireForm) {
+    /** Takes the form of the program's keys, unless they may be any of their stored type. */
+    public KeyTypeCheck(CollectionKey keys, @Nullable KeyForm form, Class<?> keyClass) {
         this.keys = keys;
-        this.requireForm = requireForm;
+        this.form = form;
+        this.keyClass = keyClass;
         hasChoiceOfKeys = !keys.kind().withOtherKeys().isEmpty();
     }
 
@@ -45,15 +50,22 @@ public final class KeyTypeCheck {
 
     /** Does the same for a write, which no read may follow. */
     public ShareWriter toWrite(ShareWriter writer) {
-        // A range brings all keys of the other types, but not those of another form.
-        if (!check(writer) && (writer.isRemote() || requireForm != null) && writer.mayLackSampleOf(keys)) {
+        if (form != null) {
+            writer.declare(new Guard.KeysOfForm(form));
+        }
+        if (!check(writer) && writer.mayLackSampleOf(keys)) {
             var finding = writer.assume(probeOf(keys), found -> !accepts(found.sample()));
             require(writer.base().name(), finding == null ? null : finding.sample());
         }
         return writer;
     }
 
-    public boolean accepts(@Nullable Key sample) {
+    public static MappingException isNo(Class<?> keyClass, Key stored, RuntimeException why) {
+        return new MappingException(
+                "The key " + CollectionKey.describe(stored) + " is no " + keyClass.getSimpleName() + ": " + why, why);
+    }
+
+    private boolean accepts(@Nullable Key sample) {
         try {
             require("", sample);
             return true;
@@ -78,8 +90,10 @@ public final class KeyTypeCheck {
                                     held.kind().keyType(),
                                     CollectionKey.describe(sample)));
         }
-        if (requireForm != null) {
-            requireForm.accept(sample);
+        try {
+            var unused = form == null ? null : form.partsOf(sample);
+        } catch (RuntimeException ofAnotherForm) {
+            throw isNo(keyClass, sample, ofAnotherForm);
         }
     }
 
@@ -97,9 +111,9 @@ public final class KeyTypeCheck {
         }
         Key sample = reader instanceof ShareWriter writer && writer.isRemote()
                 ? writer.fetchedSampleOf(keys)
-                : sampleIn(reader.base().contents());
+                : sampleIn(reader.base());
         if (sample == null) {
-            require(reader.base().name(), mayMixTypes ? keys.firstOfOtherType(reader.pages()::firstIn) : null);
+            require(reader.base().name(), mayMixTypes ? sampleIn(reader.pages()::firstIn) : null);
             return false;
         }
         try {
@@ -108,7 +122,7 @@ public final class KeyTypeCheck {
             if (reader instanceof ShareWriter writer && !writer.isRemote()) {
                 // The refusal holds only while that key is there, so a body or a live query must run again once it has
                 // gone.
-                writer.dependOn(sample);
+                writer.dependOnSample(sample);
             }
             throw wrong;
         }
@@ -116,10 +130,20 @@ public final class KeyTypeCheck {
         return true;
     }
 
-    private @Nullable Key sampleIn(Contents contents) {
-        Key own = contents.anyKeyIn(keys.range());
-        return own != null || contents.anyKeyIn(keys.namesakes()) == null
-                ? own
-                : keys.firstOfOtherType(contents::anyKeyIn);
+    /** A copy of ranges also has all keys of other forms. A stray one of those must not outweigh the keys that were asked for. */
+    private @Nullable Key sampleIn(ShareCopy copy) {
+        Key first = sampleIn(copy.contents()::anyKeyIn);
+        return first == null || copy.ranges().firstOutside(first) == null
+                ? first
+                : copy.ranges().within(keys.range()).stream()
+                        .map(copy.contents()::anyKeyIn)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(first);
+    }
+
+    private @Nullable Key sampleIn(Function<KeyRange, @Nullable Key> anyKeyIn) {
+        Key own = anyKeyIn.apply(keys.range());
+        return own != null || anyKeyIn.apply(keys.namesakes()) == null ? own : keys.firstOfOtherType(anyKeyIn);
     }
 }

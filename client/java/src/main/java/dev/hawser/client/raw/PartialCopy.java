@@ -20,6 +20,9 @@ public final class PartialCopy {
     /** By the prefix of each collection that has been read. The sample is empty unless a read has found nothing and brought one. */
     private final Map<Key, Key> samples = new HashMap<>();
 
+    /** By the start of each range that has been found empty. */
+    private final Map<Key, Key> samplesOfMisses = new HashMap<>();
+
     /** Gets more of a share for one run. */
     public interface Source {
         /** Adds a first part of the selection to the copy, or throws. */
@@ -34,6 +37,9 @@ public final class PartialCopy {
         copy = new ShareCopy(
                 copy.name(), copy.generation(), new Contents(copy.pages().with(extract.objects())), List.of());
         fetched.add(extract.range());
+        if (extract.objects().length() == 0) {
+            samplesOfMisses.put(extract.range().from(), extract.sample());
+        }
         CollectionKey asked = CollectionKey.owning(extract.range().from());
         if (asked != null) {
             samples.merge(asked.prefix(), extract.sample(), (old, sample) -> sample.equals(Key.EMPTY) ? old : sample);
@@ -45,6 +51,12 @@ public final class PartialCopy {
     Key sampleFor(CollectionKey collection) {
         Key sample = samples.get(collection.prefix());
         return Key.EMPTY.equals(sample) ? copy.pages().firstIn(collection.range()) : sample;
+    }
+
+    /** Returns what a leader has given in place of this very key, or null if none has missed it. */
+    @Nullable
+    Key sampleInPlaceOf(Key key) {
+        return samplesOfMisses.get(key);
     }
 
     boolean hasRead(CollectionKey collection) {

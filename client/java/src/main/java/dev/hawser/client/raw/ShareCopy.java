@@ -114,6 +114,11 @@ public final class ShareCopy implements ShareReader {
     }
 
     @Override
+    public @Nullable Key otherSpellingOf(Key key) {
+        return objects.get(key) != null ? null : pages().otherSpellingOf(key);
+    }
+
+    @Override
     public ShareCopy base() {
         return this;
     }

@@ -35,6 +35,10 @@ public interface ShareReader {
     /** Counts the span as read, for a caller that learns about it from {@link #pages}. */
     void dependOn(Span span);
 
+    /** Returns the key under which an absent key's times are there in another spelling, or null. That one then counts as read. */
+    @Nullable
+    Key otherSpellingOf(Key key);
+
     /** Returns the copy that is read, without any writes of a transaction. */
     ShareCopy base();
 

@@ -13,11 +13,13 @@ import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.TimeSpellings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,8 +62,10 @@ public final class ShareWriter implements ShareReader {
     /** That of the collection which was used last. A read of a remote share brings the key that it needs. */
     private @Nullable KeyTypeCheck keyCheck;
 
-    /** The kind with which each map and set was first used. */
-    private final Map<String, CollectionKind> firstKinds = new HashMap<>(4);
+    /** How each map and set was first used. */
+    private final Map<String, KeyTypeCheck> firstUses = new HashMap<>(4);
+
+    private Set<Guard.Declaration> declarations = Set.of();
 
     private boolean usesTwoKeyTypes;
 
@@ -138,7 +142,8 @@ public final class ShareWriter implements ShareReader {
             keyCheck = check;
             CollectionKind kind = check.keys.kind();
             String name = kind.isSet() ? check.keys.name() + "/" : check.keys.name();
-            usesTwoKeyTypes |= firstKinds.computeIfAbsent(name, any -> kind) != kind;
+            KeyTypeCheck first = firstUses.computeIfAbsent(name, any -> check);
+            usesTwoKeyTypes |= first.keys.kind() != kind || !Objects.equals(first.form, check.form);
         }
         return usesTwoKeyTypes;
     }
@@ -151,9 +156,52 @@ public final class ShareWriter implements ShareReader {
 
     /** Tells whether the collection may have keys, though the run knows of none. */
     boolean mayLackSampleOf(CollectionKey collection) {
-        return remote != null
-                ? !remote.copy.hasRead(collection)
-                : base.ranges().firstOutside(collection.range()) != null;
+        return remote != null && !remote.copy.hasRead(collection);
+    }
+
+    /** Notes what the leader must know of the program's types, to check the run's blind writes against those that it has not seen. */
+    public void declare(Guard.Declaration declaration) {
+        declarations = declarations.isEmpty() ? new LinkedHashSet<>() : declarations;
+        declarations.add(declaration);
+    }
+
+    /** Leaves out the form of a collection in which the run has read an entry, since that is still there at commit. */
+    public Set<Guard.Declaration> declarations() {
+        if (declarations.isEmpty() || writes.isEmpty()) {
+            return Set.of();
+        }
+        for (Found found : lately) {
+            if (found != null && found.object != null && hasRead(found.key)) {
+                declarations.removeIf(each -> each instanceof Guard.KeysOfForm keys
+                        && keys.form().range().contains(found.key));
+            }
+        }
+        return declarations;
+    }
+
+    @Override
+    public @Nullable Key otherSpellingOf(Key key) {
+        if (peek(key) != null) {
+            return null;
+        }
+        Key other = base.otherSpellingOf(key);
+        if (other == null && (remote != null || !base.ranges().formsFor(key).isEmpty())) {
+            other = otherSpellingAtLeader(key);
+        }
+        return other == null || base.ranges().firstOutside(other) != null || get(other) != null ? other : null;
+    }
+
+    private @Nullable Key otherSpellingAtLeader(Key key) {
+        if (remote != null && run.assumptions == null && remote.copy.sampleInPlaceOf(key) == null) {
+            // Only a fetch of this very key has the leader search, even if a range has shown that it is absent.
+            fetchOnce(remote, Selection.of(key));
+        }
+        Key sample = remote == null ? null : remote.copy.sampleInPlaceOf(key);
+        if (sample == null) {
+            var finding = assume(key, found -> found.sample() != null && TimeSpellings.areAlike(key, found.sample()));
+            sample = finding == null ? null : finding.sample();
+        }
+        return sample != null && TimeSpellings.areAlike(key, sample) ? sample : null;
     }
 
     /** See {@link Assumptions#assume}. */
@@ -167,14 +215,17 @@ public final class ShareWriter implements ShareReader {
 
     private void spareChecksOf(Key key, PartialCopy copy) {
         CollectionKey collection = CollectionKey.owning(key);
-        if (run.assumptions != null && collection != null && !isUnfetched(key)) {
-            for (Key place : List.of(key, KeyTypeCheck.probeOf(collection))) {
-                run.assumptions
-                        .get()
-                        .onFetched(
-                                placeOf(place),
-                                () -> new Assumptions.Finding(inBase(place), copy.sampleFor(collection)));
-            }
+        if (run.assumptions == null || collection == null || isUnfetched(key)) {
+            return;
+        }
+        Assumptions assumptions = run.assumptions.get();
+        assumptions.onFetched(
+                placeOf(KeyTypeCheck.probeOf(collection)),
+                () -> new Assumptions.Finding(null, copy.sampleFor(collection)));
+        Key sample = inBase(key) != null ? key : copy.sampleInPlaceOf(key);
+        if (sample != null) {
+            assumptions.onFetched(
+                    placeOf(key), () -> new Assumptions.Finding(inBase(key), sample.equals(Key.EMPTY) ? null : sample));
         }
     }
 
@@ -191,12 +242,16 @@ public final class ShareWriter implements ShareReader {
                 return;
             }
             rest = new Selection(missing, limit, rest.backwards());
-            from.source.fetch(rest);
-            base = from.copy.copy();
-            preview = preview == null ? null : new Preview(base.contents()).after(writes);
-            Arrays.fill(lately, null);
-            spareChecksOf(missing.from(), from.copy);
+            fetchOnce(from, rest);
         }
+    }
+
+    private void fetchOnce(Remote from, Selection selection) {
+        from.source.fetch(selection);
+        base = from.copy.copy();
+        preview = preview == null ? null : new Preview(base.contents()).after(writes);
+        Arrays.fill(lately, null);
+        spareChecksOf(selection.range().from(), from.copy);
     }
 
     @Override
@@ -257,6 +312,27 @@ public final class ShareWriter implements ShareReader {
 
     private boolean isUnfetched(Key key) {
         return remote != null && remote.copy.missingOf(Selection.of(key)) != null;
+    }
+
+    /**
+     * Counts a key as read whose object the body is not given, but a write rests on. It fetches nothing: {@link #look} shows what matters of
+     * the object, and the leader finds it if that is not the snapshot's.
+     */
+    public void restOn(Key key) {
+        if (remote == null) {
+            dependOn(key);
+        } else {
+            reads.add(key);
+        }
+    }
+
+    /** A key of another form may lie outside the open ranges. */
+    void dependOnSample(Key sample) {
+        if (base.ranges().firstOutside(sample) == null) {
+            dependOn(sample);
+        } else {
+            reads.add(sample);
+        }
     }
 
     /** Counts a span as read whose objects have changed since the snapshot, so that a turn will claim it. */

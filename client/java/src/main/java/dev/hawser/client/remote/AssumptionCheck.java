@@ -24,12 +24,13 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 
 /**
- * Fetches the keys of one run's {@link Assumptions}. One fetch asks for the range of a batch of neighbouring keys. If too many other objects
- * lie between them, the keys that it has not reached are split into smaller batches. It runs on the loop.
+ * Fetches the keys of one run's {@link Assumptions}. One fetch names a batch of them, and those that its answer has not reached are split into smaller
+ * batches. A cluster of 0.4.0 is asked for the range of each batch instead. It runs on the loop.
  */
 final class AssumptionCheck {
     private static final int BATCHES_PER_SPLIT = 32;
     private static final int OBJECTS_PER_KEY = 4;
+    private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final int MAX_UNANSWERED_WEIGHT = 256;
 
     /** A gateway sets so much more memory aside for a range than for one key. */
@@ -38,6 +39,7 @@ final class AssumptionCheck {
     private final Assumptions assumptions;
     private final Queue<List<Assumption>> unsent = new ArrayDeque<>();
     private final BiFunction<ShareIdentity, Selection, Extracts.Request> send;
+    private final boolean namesKeys;
     private final BooleanSupplier isWanted;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private int unansweredWeight;
@@ -46,7 +48,9 @@ final class AssumptionCheck {
     AssumptionCheck(
             Assumptions assumptions,
             BiFunction<ShareIdentity, Selection, Extracts.Request> send,
+            boolean namesKeys,
             BooleanSupplier isWanted) {
+        this.namesKeys = namesKeys;
         this.assumptions = assumptions;
         this.send = send;
         this.isWanted = isWanted;
@@ -62,14 +66,18 @@ final class AssumptionCheck {
         }
         for (List<Assumption> neighbours : byCollection.values()) {
             neighbours.sort(Comparator.comparing(AssumptionCheck::keyOf));
-            split(neighbours);
+            split(neighbours, Selection.MAX_KEYS);
         }
         sendMore();
         return result;
     }
 
-    private void split(List<Assumption> sorted) {
-        int size = (sorted.size() + BATCHES_PER_SPLIT - 1) / BATCHES_PER_SPLIT;
+    /** Takes how many keys an answer is likely to reach, if they are named. */
+    private void split(List<Assumption> sorted, int reach) {
+        int longest =
+                sorted.stream().mapToInt(each -> keyOf(each).length()).max().orElse(1);
+        int wanted = Math.max((sorted.size() + BATCHES_PER_SPLIT - 1) / BATCHES_PER_SPLIT, namesKeys ? reach : 1);
+        int size = Math.min(wanted, Math.min(Selection.MAX_KEYS, MAX_BATCH_BYTES / longest));
         for (int from = 0; from < sorted.size(); from += size) {
             unsent.add(sorted.subList(from, Math.min(from + size, sorted.size())));
         }
@@ -119,13 +127,16 @@ final class AssumptionCheck {
                 assumptions.learn(assumption.place(), () -> finding);
             }
         }
-        split(batch.subList(reached, batch.size()));
+        split(batch.subList(reached, batch.size()), reached);
     }
 
-    private static Selection selectionOf(List<Assumption> batch) {
-        var range = new KeyRange(
-                keyOf(batch.get(0)), keyOf(batch.get(batch.size() - 1)).successor());
-        return new Selection(range, batch.size() == 1 ? 1 : OBJECTS_PER_KEY * batch.size(), false);
+    private Selection selectionOf(List<Assumption> batch) {
+        Selection named =
+                Selection.ofKeys(batch.stream().map(AssumptionCheck::keyOf).toList());
+        if (batch.size() == 1) {
+            return Selection.of(named.range().from());
+        }
+        return namesKeys ? named : new Selection(named.range(), OBJECTS_PER_KEY * batch.size(), false);
     }
 
     /** Throws why the request has failed, if it has. */
@@ -136,8 +147,10 @@ final class AssumptionCheck {
 
     private static Finding findingIn(Extract extract, Pages objects, Key key) {
         byte[] object = objects.get(key);
-        Key sample =
-                object != null ? key : Objects.requireNonNullElse(objects.firstIn(extract.range()), extract.sample());
+        Key alike = object != null ? key : objects.otherSpellingOf(key);
+        Key sample = alike != null
+                ? alike
+                : Objects.requireNonNullElse(objects.firstIn(KeyRange.ORDINARY), extract.sample());
         return new Finding(object, sample.equals(Key.EMPTY) ? null : sample);
     }
 

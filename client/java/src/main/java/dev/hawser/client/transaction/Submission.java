@@ -16,6 +16,7 @@ import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -73,10 +75,11 @@ final class Submission {
 
     private int computedUpdates;
 
-    /** Seals a draft, or only its reads, or throws {@link Unsendable}. */
+    /** Seals a draft, or only its reads, or throws {@link Unsendable}. It declares its types if the cluster can read that. */
     Submission(
             Draft draft,
             boolean onlyReads,
+            boolean declares,
             String label,
             TxId id,
             int number,
@@ -89,7 +92,9 @@ final class Submission {
         long fieldBytes = 0;
         for (Draft.Touch touch : touches) {
             Part whole = touch.writer.toPart(touch.share.id());
-            Part part = onlyReads ? new Part(whole.share(), whole.reads(), List.of(), List.of()) : whole;
+            Part part = onlyReads
+                    ? new Part(whole.share(), whole.reads(), List.of(), List.of())
+                    : declares ? withDeclarations(whole, touch.writer.declarations()) : whole;
             if (!part.isEmpty()) {
                 fieldBytes += check(touch.share, part);
                 parts.add(part);
@@ -125,6 +130,17 @@ final class Submission {
         for (int i = 0; i < lineHashes.length; i++) {
             lineHashes[i] = keyAt(i).hash;
         }
+    }
+
+    private static Part withDeclarations(Part part, Set<Guard.Declaration> declarations) {
+        return declarations.isEmpty()
+                ? part
+                : new Part(
+                        part.share(),
+                        part.reads(),
+                        Stream.concat(part.guards().stream(), declarations.stream())
+                                .toList(),
+                        part.writes());
     }
 
     /** Tells whether a turn for it would claim the key. */

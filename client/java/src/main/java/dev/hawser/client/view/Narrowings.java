@@ -31,6 +31,8 @@ final class Narrowings {
     }
 
     private void send(String share, KeyRanges ranges) {
-        connection.send(new ToGateway.Narrow(share, ranges.isAll() ? List.of() : ranges.toList()));
+        boolean knowsForms = connection.speaks(ToGateway.Narrow.FIRST_VERSION_WITH_FORMS);
+        connection.send(new ToGateway.Narrow(
+                share, ranges.isAll() ? List.of() : ranges.toList(), knowsForms ? ranges.forms() : List.of()));
     }
 }

@@ -23,7 +23,6 @@ import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An older program's writes mean the same in an open share, in a range and in a share that is not open, and lose nothing of a newer one's. */
 class EveryPathTest extends TwoProcesses {
@@ -142,9 +141,6 @@ class EveryPathTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-racing-float-rounds-a-large-whole-double.md",
-            withExceptions = AssertionError.class)
     void andTheDigitsOfAWholeNumberThatNoFloatHolds() throws Exception {
         record Wide(@Identity String number, double grams) {}
         record Narrow(@Identity String number, float grams) {}
@@ -157,6 +153,24 @@ class EveryPathTest extends TwoProcesses {
         race(putRounded, tx -> newer.put(tx, "a", exact));
 
         assertThat(newer.get(us.snapshot(), "a")).isEqualTo(exact);
+    }
+
+    @Test
+    void soDoesAnUpdateThoughLongsWithTheSameBytesDoNotConflict() throws Exception {
+        record Wide(long grams, List<Long> series) {}
+        record Narrow(float grams, List<Float> series) {}
+        long exact = (1 << 24) + 1;
+        SharedMap<String, Wide> wide = yard.map("boxes", Wide.class);
+        SharedMap<String, Narrow> narrow = yard.map("boxes", Narrow.class);
+        Consumer<Transaction> refine = tx -> wide.put(tx, "a", new Wide(exact, List.of(exact)));
+
+        for (Update rounded :
+                List.of(Update.set("grams", (float) exact), Update.set("series", List.of((float) exact)))) {
+            us.run(tx -> wide.put(tx, "a", new Wide(0, List.of())));
+            race(tx -> narrow.update(tx, "a", rounded), refine);
+            assertThat(wide.get(us.snapshot(), "a")).isEqualTo(new Wide(exact, List.of(exact)));
+        }
+        assertNoConflict(tx -> wide.update(tx, "a", Update.set("grams", exact - 1)), refine);
     }
 
     @Test

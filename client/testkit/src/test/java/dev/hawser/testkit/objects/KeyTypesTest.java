@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map or set has one type of key, and every way to use it with another throws. */
 class KeyTypesTest extends TwoProcesses {
@@ -69,19 +69,40 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/two-programs-give-a-map-two-types-of-key.md",
-            withExceptions = AssertionError.class)
     void norWithTwoRecords() {
         assertWrong(() -> us.run(put(yard, "slots", SLOT).andThen(put(yard, "slots", new Bay(12, 3)))));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/two-programs-give-a-map-two-types-of-key.md",
-            withExceptions = AssertionError.class)
-    void ofTwoRecordsThatRaceForAnEmptyMapOnlyOneWins() {
-        assertWrong(() -> race(put(yard, "slots", SLOT), put(yard, "slots", new Bay(12, 3))));
+    void ofTwoRecordsOrKindsOfDateThatRaceForAnEmptyMapOnlyOneWins() {
+        List<Object> keys = List.of(SLOT, new Bay(12, 3), LocalDate.EPOCH, Instant.EPOCH);
+        for (Object ours : keys) {
+            for (Object theirs : keys) {
+                String name =
+                        ours.getClass().getSimpleName() + theirs.getClass().getSimpleName();
+                if (ours.equals(theirs)) {
+                    assertNoConflict(put(yard, name, ours), put(yard, name, theirs));
+                } else {
+                    assertWrong(() -> race(put(yard, name, ours), put(yard, name, theirs)));
+                    assertWrong(() -> race(add(name, ours), add(name, theirs)));
+                }
+            }
+        }
+    }
+
+    @Test
+    void aWriteThatRacesTheRefillingOfItsMapWithAnotherRecordLoses() throws Exception {
+        us.run(put(yard, "slots", SLOT));
+        Consumer<Transaction> putWhileItIsEmptied = put(yard, "slots", new Slot("B", 1, 1))
+                .andThen(tx -> CompletableFuture.supplyAsync(() ->
+                                us.runAsync(other -> mapFor(yard, "slots", SLOT).delete(other, SLOT)))
+                        .join()
+                        .join());
+
+        assertWrong(() -> race(putWhileItIsEmptied, put(yard, "slots", new Bay(12, 3))));
+
+        assertThat(us.<List<Bay>>transact(yard.map("slots", Bay.class, String.class)::keys))
+                .containsExactly(new Bay(12, 3));
     }
 
     @Test
@@ -158,9 +179,6 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
-            withExceptions = AssertionError.class)
     void norDoesItThenLookEmpty() throws Exception {
         try (Hawser mistaken = cluster.connect()) {
             Share part = mistaken.open(yard.name(), Range.of("slots", new Bay(12, 0), new Bay(13, 0)), Range.of("log"));
@@ -169,6 +187,31 @@ class KeyTypesTest extends TwoProcesses {
             mistaken.run(put(part, "log", "later"));
 
             assertWrong(() -> part.map("slots", Bay.class, String.class).get(mistaken.snapshot(), new Bay(12, 3)));
+        }
+    }
+
+    @Test
+    void aRangeThrowsJustWhileItsMapHasKeysOfAnotherFormAndNoneOfItsOwn() throws Exception {
+        record Deep(int row, int tier, int depth) {}
+        var deep = new Deep(99, 1, 1);
+        var bay = new Bay(12, 3);
+        try (Hawser ranged = cluster.connect()) {
+            Share part = ranged.open(
+                    yard.name(),
+                    Range.of("slots", new Bay(12, 0), new Bay(13, 0)),
+                    Range.of("calls", LocalDate.EPOCH, LocalDate.EPOCH.plusDays(1)),
+                    Range.of("log"));
+            us.run(put(yard, "slots", deep)
+                    .andThen(put(yard, "calls", LocalDate.EPOCH))
+                    .andThen(put(yard, "calls", "(none)")));
+            ranged.run(put(part, "log", "filled"));
+            assertWrong(() -> mapFor(part, "slots", bay).get(ranged.snapshot(), bay));
+            assertThat(mapFor(part, "calls", LocalDate.EPOCH).get(ranged.snapshot(), LocalDate.EPOCH))
+                    .isEqualTo("value");
+
+            us.run(tx -> mapFor(yard, "slots", deep).delete(tx, deep));
+            ranged.run(put(part, "slots", bay));
+            assertThat(mapFor(part, "slots", bay).get(ranged.snapshot(), bay)).isEqualTo("value");
         }
     }
 
@@ -232,13 +275,27 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/java-lists-a-time-key-that-it-cannot-get.md",
-            withExceptions = AssertionError.class)
     void anInstantThatIsSpelledWithAnOffsetIsNotBookedAgain() throws Exception {
-        us.run(put(yard, "calls", "2027-01-05T12:00:00+00:00").andThen(put(yard, "calls", Instant.EPOCH)));
+        Instant noon = Instant.parse("2027-01-05T12:00:00Z");
+        String odd = "2027-01-06T01:45:00+13:45";
+        assertNamed(odd, noon, Instant.EPOCH);
 
-        assertWrong(() -> us.run(put(yard, "calls", Instant.parse("2027-01-05T12:00:00Z"))));
+        try (Hawser stranger = cluster.connect()) {
+            Share remote = stranger.remote(yard.name());
+            assertThatThrownBy(() -> stranger.run(tx -> IntStream.range(-50, 50)
+                            .forEach(i ->
+                                    put(remote, "Instant", noon.plusSeconds(i)).accept(tx))))
+                    .hasMessageContaining(odd);
+            assertThatThrownBy(() ->
+                            stranger.run(tx -> mapFor(remote, "Instant", noon).get(tx, noon)))
+                    .hasMessageContaining(odd);
+            Share part = stranger.open(yard.name(), Range.of("Instant", noon, noon.plusSeconds(1)));
+            assertThatThrownBy(() -> stranger.run(put(part, "Instant", noon))).hasMessageContaining(odd);
+        }
+        us.run(tx -> {
+            yard.map("Instant", String.class).delete(tx, odd);
+            put(yard, "Instant", noon).accept(tx);
+        });
     }
 
     @Test

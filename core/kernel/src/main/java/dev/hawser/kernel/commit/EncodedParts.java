@@ -181,6 +181,10 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
 
         private void guard() {
             int kind = in.readByte();
+            if (kind == Guard.KEYS_OF_FORM || kind == Guard.FLOAT_FIELD) {
+                payloadBytes += Guard.read(kind, in).payloadBytes();
+                return;
+            }
             key();
             switch (kind) {
                 case Guard.PRESENCE -> in.readBoolean();

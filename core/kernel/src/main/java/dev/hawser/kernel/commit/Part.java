@@ -36,7 +36,7 @@ public record Part(int share, List<Span> reads, List<Guard> guards, List<Write> 
                     + (read instanceof KeyRange range ? range.to().length() : 0);
         }
         for (Guard guard : guards) {
-            bytes += guard.key().length() + (guard instanceof Guard.Matches matches ? matches.fields().length : 0);
+            bytes += guard.payloadBytes();
         }
         for (Write write : writes) {
             bytes += write.key().length() + write.fieldBytes();

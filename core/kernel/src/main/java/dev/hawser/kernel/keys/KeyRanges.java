@@ -1,10 +1,16 @@
 package dev.hawser.kernel.keys;
 
+import dev.hawser.kernel.values.KeyForm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +27,15 @@ public final class KeyRanges {
 
     private final boolean isAll;
 
-    private KeyRanges(Key[] bounds) {
+    /** By prefix. A copy also takes the keys that do not fit one of these, wherever they lie, since only those show that its class is wrong. */
+    private final NavigableMap<Key, Set<KeyForm>> forms = new TreeMap<>();
+
+    private KeyRanges(Key[] bounds, List<KeyForm> expected) {
         this.bounds = bounds;
         isAll = bounds.length == 2 && bounds[0].length() == 0;
+        for (KeyForm form : isAll ? List.<KeyForm>of() : expected) {
+            forms.computeIfAbsent(form.prefix(), any -> new LinkedHashSet<>()).add(form);
+        }
     }
 
     /** Takes ranges in any order, which may overlap. */
@@ -40,7 +52,21 @@ public final class KeyRanges {
                 bounds.set(last, range.to());
             }
         }
-        return new KeyRanges(bounds.toArray(Key[]::new));
+        return new KeyRanges(bounds.toArray(Key[]::new), List.of());
+    }
+
+    public KeyRanges withForms(List<KeyForm> expected) {
+        return new KeyRanges(bounds, expected);
+    }
+
+    public List<KeyForm> forms() {
+        return forms.values().stream().flatMap(Set::stream).toList();
+    }
+
+    /** Returns the forms that are expected of the key's collection. */
+    public Set<KeyForm> formsFor(Key key) {
+        Map.Entry<Key, Set<KeyForm>> below = forms.floorEntry(key);
+        return below != null && KeyRange.withPrefix(below.getKey()).contains(key) ? below.getValue() : Set.of();
     }
 
     public boolean isAll() {
@@ -54,11 +80,17 @@ public final class KeyRanges {
     }
 
     public KeyRanges union(KeyRanges other) {
-        return of(Stream.concat(toList().stream(), other.toList().stream()).toList());
+        return of(Stream.concat(toList().stream(), other.toList().stream()).toList())
+                .withForms(
+                        Stream.concat(forms().stream(), other.forms().stream()).toList());
     }
 
     public boolean covers(KeyRanges other) {
-        return isAll || other.toList().stream().allMatch(range -> firstOutside(range) == null);
+        return isAll
+                || (other.toList().stream().allMatch(range -> firstOutside(range) == null)
+                        && other.forms().stream()
+                                .allMatch(form ->
+                                        formsFor(form.prefix()).contains(form) || firstOutside(form.range()) == null));
     }
 
     /** Returns the lowest key of the span that is not among these, or null if all are. */
@@ -89,9 +121,18 @@ public final class KeyRanges {
         return passed % 2 == 1 ? key : bounds[passed];
     }
 
-    /** Takes a key that lies between two positions of an array. */
-    public boolean contains(byte[] array, int start, int end) {
-        return boundsThrough(array, start, end) % 2 == 1;
+    /** Tells whether a copy takes the key that lies between two positions of an array. */
+    public boolean takes(byte[] array, int start, int end) {
+        return boundsThrough(array, start, end) % 2 == 1
+                || (!forms.isEmpty() && isMisfit(Key.wrap(Arrays.copyOfRange(array, start, end))));
+    }
+
+    public boolean takes(Key key) {
+        return firstOutside(key) == null || isMisfit(key);
+    }
+
+    private boolean isMisfit(Key key) {
+        return formsFor(key).stream().anyMatch(form -> !form.admits(key));
     }
 
     private int boundsThrough(Key key) {
@@ -113,7 +154,7 @@ public final class KeyRanges {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof KeyRanges that && Arrays.equals(bounds, that.bounds);
+        return other instanceof KeyRanges that && Arrays.equals(bounds, that.bounds) && forms.equals(that.forms);
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.values.KeyForm;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +16,19 @@ public sealed interface Guard {
     int MATCHES = 2;
     int BETWEEN = 3;
     int MATCHES_STRICTLY = 4;
+    int KEYS_OF_FORM = 173;
+    int FLOAT_FIELD = 174;
 
     Key key();
 
     boolean holdsFor(byte @Nullable [] object);
 
     void write(ByteWriter out);
+
+    /** Returns the size of its key and fields. */
+    default int payloadBytes() {
+        return key().length();
+    }
 
     /** The object is present, or is absent. */
     record Presence(Key key, boolean present) implements Guard {
@@ -44,6 +52,11 @@ public sealed interface Guard {
     record Matches(Key key, byte[] fields, boolean nullIsMissing) implements Guard {
         public Matches(Key key, byte[] fields) {
             this(key, fields, true);
+        }
+
+        @Override
+        public int payloadBytes() {
+            return key.length() + fields.length;
         }
 
         @Override
@@ -73,13 +86,63 @@ public sealed interface Guard {
         }
     }
 
+    /**
+     * Says with which types a program has written a collection, whose prefix is its key. No object breaks it. A leader denies the attempt as a
+     * conflict if a write since the snapshot is at odds with it.
+     */
+    sealed interface Declaration extends Guard {
+        int FIRST_VERSION = 9;
+
+        @Override
+        default boolean holdsFor(byte @Nullable [] object) {
+            return true;
+        }
+    }
+
+    /** The program's keys have this form. */
+    record KeysOfForm(KeyForm form) implements Declaration {
+        @Override
+        public Key key() {
+            return form.prefix();
+        }
+
+        @Override
+        public int payloadBytes() {
+            return key().length() + Integer.BYTES * form.parts().size();
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            form.write(out.writeByte(KEYS_OF_FORM));
+        }
+    }
+
+    /** The program reads the field as floats of 32 bits. A whole one is stored as any integer is. */
+    record FloatField(Key key, String name) implements Declaration {
+        @Override
+        public int payloadBytes() {
+            return key.length() + name.length();
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(FLOAT_FIELD));
+            out.writeString(name);
+        }
+    }
+
     static Guard read(ByteReader in) {
-        int kind = in.readByte();
+        return read(in.readByte(), in);
+    }
+
+    static Guard read(int kind, ByteReader in) {
         Key key = Key.read(in);
         return switch (kind) {
             case PRESENCE -> new Presence(key, in.readBoolean());
             case MATCHES, MATCHES_STRICTLY -> new Matches(key, in.readBytes(), kind == MATCHES);
             case BETWEEN -> new Between(key, in.readSigned(), in.readSigned());
+            case KEYS_OF_FORM -> new KeysOfForm(KeyForm.read(key, in));
+            case FLOAT_FIELD -> new FloatField(key, in.readString());
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }

@@ -132,6 +132,12 @@ public final class CollectionKey {
         return kind.keyType().decode(rest(stored, entryPrefix().length()));
     }
 
+    /** Returns the parts of a tuple, or else the entry's key as its only part. */
+    public List<?> partsOf(Key stored) {
+        Object entry = entryOf(stored);
+        return entry instanceof List<?> tuple ? tuple : List.of(entry);
+    }
+
     /** Returns what follows the collection in a key, as text. It is empty for a counter and for the order of a list. */
     public String textOf(Key key) {
         Slice rest = rest(key, prefix.length());

@@ -117,9 +117,9 @@ public enum KeyType {
     };
 
     private static final int ZERO = 0x80;
-    private static final int END = 0;
+    static final int END = 0;
     private static final int ESCAPE = 1;
-    private static final int STRING_PART = 2;
+    static final int STRING_PART = 2;
     private static final int UUID_PART = 3;
 
     public abstract byte[] encode(Object key);

@@ -3,6 +3,7 @@ package dev.hawser.kernel.values;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import java.nio.charset.StandardCharsets;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -20,25 +21,34 @@ public final class Narrowing {
      *
      * @param isWhole whether it is a whole record, which has defaults in the fields that its program has left alone. An update names only those
      *     that it means to change, so its false or zero is no copy of a null
+     * @param floats the fields whose whole numbers are floats to the program
      */
-    public static boolean mayBeIn(byte[] patch, boolean isWhole, byte[] object) {
+    public static boolean mayBeIn(byte[] patch, boolean isWhole, Set<String> floats, byte[] object) {
         NavigableMap<byte[], byte[]> stored = Values.toPairs(Tag.RECORD, Slice.of(Tag.RECORD.with(object)));
         for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
-            byte[] old = stored.get(in.readBytes());
+            byte[] name = in.readBytes();
+            byte[] old = stored.get(name);
             Slice written = in.readSlice();
-            if (old != null && !Values.same(Slice.of(old), written) && narrows(Slice.of(old), written, isWhole)) {
+            boolean isFloat = !floats.isEmpty() && floats.contains(new String(name, StandardCharsets.UTF_8));
+            if (old != null
+                    && !Values.same(Slice.of(old), written)
+                    && narrows(Slice.of(old), written, isWhole, isFloat)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean narrows(Slice stored, Slice written, boolean isWhole) {
+    private static boolean narrows(Slice stored, Slice written, boolean isWhole, boolean isFloat) {
         try {
             return switch (Tag.of(stored)) {
                 case NULL -> isWhole && (written.length() == 0 || Tag.FALSE.marks(written) || isRounded(0, written));
                 case FLOAT, DECIMAL -> isBinary(written) && isRounded(numberIn(stored), written);
-                case LIST, SET, MAP -> hasRoundedCopy(stored, written);
+                case INTEGER ->
+                    (isFloat || Tag.FLOAT.marks(written))
+                            && isWideInteger(stored)
+                            && isRounded(numberIn(stored), written);
+                case LIST, SET, MAP -> hasRoundedCopy(stored, written, isFloat);
                 default -> false;
             };
         } catch (MalformedException | NumberFormatException unreadable) {
@@ -46,7 +56,7 @@ public final class Narrowing {
         }
     }
 
-    private static boolean hasRoundedCopy(Slice stored, Slice written) {
+    private static boolean hasRoundedCopy(Slice stored, Slice written, boolean isFloat) {
         if (leavesOf(written, 0).anyMatch(Narrowing::isWide)) {
             return false;
         }
@@ -55,7 +65,7 @@ public final class Narrowing {
                 .map(Narrowing::floatIn)
                 .collect(Collectors.toSet());
         return leavesOf(stored, 0)
-                .filter(Narrowing::isWide)
+                .filter(leaf -> isWide(leaf) || (isFloat && isWideInteger(leaf)))
                 .map(Narrowing::floatIn)
                 .anyMatch(numbers::contains);
     }
@@ -83,6 +93,10 @@ public final class Narrowing {
         return Tag.DECIMAL.marks(value)
                 || (Tag.FLOAT.marks(value)
                         && Double.compare(Values.toDouble(value), (float) Values.toDouble(value)) != 0);
+    }
+
+    private static boolean isWideInteger(Slice value) {
+        return Tag.INTEGER.marks(value) && Values.toLong(value) != (long) (float) Values.toLong(value);
     }
 
     private static Stream<Slice> leavesOf(Slice value, int depth) {

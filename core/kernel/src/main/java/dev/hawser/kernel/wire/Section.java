@@ -57,7 +57,7 @@ public record Section(int share, Kind kind, Slice data) {
         int end = changes.offset() + changes.length();
         for (int at = changes.offset(); at < end; at = change.end()) {
             change.moveTo(changes.array(), at, end);
-            if (ranges.contains(changes.array(), change.keyStart(), change.keyEnd())) {
+            if (ranges.takes(changes.array(), change.keyStart(), change.keyEnd())) {
                 bytes += change.end() - at;
                 if (out != null) {
                     out.writeRaw(changes.array(), at, change.end() - at);

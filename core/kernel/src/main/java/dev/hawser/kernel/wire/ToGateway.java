@@ -12,6 +12,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.values.KeyForm;
 import java.util.List;
 import java.util.function.Function;
 
@@ -151,11 +152,22 @@ public sealed interface ToGateway extends Message {
     /**
      * Lets frames leave out the other keys of whichever share has the name, from now on. An empty list asks for all keys again. It gets no
      * answer, and the gateway may send more all the same.
+     *
+     * @param forms the keys that do not fit these are not left out
      */
-    record Narrow(String share, List<KeyRange> ranges) implements ToGateway {
+    record Narrow(String share, List<KeyRange> ranges, List<KeyForm> forms) implements ToGateway {
+        public static final int FIRST_VERSION_WITH_FORMS = 9;
+
+        public Narrow(String share, List<KeyRange> ranges) {
+            this(share, ranges, List.of());
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(92).writeString(share).writeList(ranges, KeyRange::write);
+            out.writeByte(forms.isEmpty() ? 92 : 173).writeString(share).writeList(ranges, KeyRange::write);
+            if (!forms.isEmpty()) {
+                out.writeList(forms, KeyForm::write);
+            }
         }
     }
 
@@ -595,6 +607,7 @@ public sealed interface ToGateway extends Message {
             case 120 -> readHelloWithVersions(in);
             case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
             case 121 -> new KeepLease(in.readString(), in.readLong(), in.readBoolean());
+            case 173 -> new Narrow(in.readString(), in.readList(KeyRange::read), in.readList(KeyForm::read));
             case 92 -> new Narrow(in.readString(), in.readList(KeyRange::read));
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());

@@ -152,6 +152,9 @@ class WireVectorsTest {
         messages.put("overloaded", new ToGateway.Overloaded());
         messages.put("mayFallSilent", new ToGateway.MayFallSilent(70_000));
         messages.put("keepLease", new ToGateway.KeepLease("yard", -42, true));
+        messages.put(
+                "fetchKeys",
+                new ToGateway.Fetch(8, "a", 2, 300, true, Selection.ofKeys(List.of(Key.of("a"), Key.of("b")))));
         messages.put("narrow", new ToGateway.Narrow("yard", List.of(new KeyRange(Key.of("a"), Key.of("b")))));
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));

@@ -10,6 +10,7 @@ import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.kernel.values.TimeSpellings;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class ShareObjects implements ShareView {
     private long heldBytes;
     private long deleteBytes;
     private long releasedBytes;
+    private long offsetMarks;
 
     /** Returns about how much of the heap an object of this length takes in a share. An absent one has the length -1. */
     public static long heldBytes(int keyBytes, int objectBytes) {
@@ -95,6 +97,10 @@ public final class ShareObjects implements ShareView {
         return objects.table();
     }
 
+    public TimeSpellings spellings() {
+        return new TimeSpellings(objects()::firstIn, offsetMarks);
+    }
+
     /** Returns the highest time of any write so far. */
     public long lastWrite() {
         return lastWrite;
@@ -143,6 +149,7 @@ public final class ShareObjects implements ShareView {
 
     private void noteExistence(Key key, int bytesBefore, int bytesAfter, long time) {
         if (bytesBefore < 0 && bytesAfter >= 0) {
+            offsetMarks |= TimeSpellings.offsetMark(key.bytes(), 0, key.length());
             forgetDelete(key);
         } else if (bytesBefore >= 0 && bytesAfter < 0) {
             rememberDelete(key, time);
@@ -189,6 +196,7 @@ public final class ShareObjects implements ShareView {
             int keyStart = chunk.position();
             chunk.skip(keyBytes);
             int keyEnd = chunk.position();
+            offsetMarks |= TimeSpellings.offsetMark(array, keyStart, keyEnd);
             long time = chunk.readVarint();
             int start = chunk.readBoolean() ? chunk.skipBytes() : -1;
             int end = chunk.position();

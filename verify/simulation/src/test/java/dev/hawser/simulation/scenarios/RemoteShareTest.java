@@ -283,6 +283,28 @@ class RemoteShareTest {
     }
 
     @Test
+    void scatteredPutsOverUnknownDigitsShareTheirFetchesToo() {
+        record Exact(@Identity int id, double depth) {}
+        record Rough(@Identity int id, float depth) {}
+        SharedMap<Integer, Exact> exact = owner.share("share0").map("depths", Integer.class, Exact.class);
+        SharedMap<Integer, Rough> rough = remote.map("depths", Integer.class, Rough.class);
+        run(owner, tx -> IntStream.range(0, 20_000).forEach(key -> exact.put(tx, key, new Exact(key, 0.1))));
+        story.passMillis(2_000);
+        var fetches = new AtomicInteger();
+        Wiretap.lose(story.cluster, (to, message) -> {
+            fetches.addAndGet(message instanceof ToGroup.AskExtract ? 1 : 0);
+            return false;
+        });
+
+        run(stranger, tx -> IntStream.range(0, 2_000).forEach(i -> rough.put(tx, 10 * i, new Rough(10 * i, 0.1f))));
+
+        assertThat(fetches.get()).isBetween(1, 16);
+        assertThat(this.<List<Exact>>commit(owner, exact::values))
+                .extracting(Exact::depth)
+                .containsOnly(0.1);
+    }
+
+    @Test
     void aDoubtBetweenTheKeysOfBlindPutsDoesNotStopThem() {
         Function<Share, SharedMap<Integer, OldCargo>> cargo =
                 share -> share.map("cargo", Integer.class, OldCargo.class);

@@ -75,7 +75,7 @@ final class FoldedChanges {
                     return false;
                 }
                 Change change = Change.read(entry);
-                room.work -= ranges.firstOutside(change.key()) == null
+                room.work -= ranges.takes(change.key())
                         ? WORK_PER_CHANGE + sizeOf(add(change)) / BYTES_PER_WORK
                         : 1 + sizeOf(change) / BYTES_PER_WORK;
             } else {

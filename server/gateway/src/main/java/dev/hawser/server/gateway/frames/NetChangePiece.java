@@ -115,9 +115,15 @@ final class NetChangePiece implements Piece {
     @Override
     public void skipToAnyOf(KeyRanges ranges, Room room) {
         Key next = nextInBase();
-        if (later.fold(room, ranges) && next != null && ranges.firstOutside(next) != null) {
+        if (later.fold(room, ranges) && next != null && mayPassOver(next, ranges)) {
             walk(new KeyRange(ranges.ceiling(next), END));
         }
+    }
+
+    /** A process that has a copy may hold keys of another form from anywhere in their collection, and must hear that they have gone. */
+    private boolean mayPassOver(Key next, KeyRanges ranges) {
+        return !ranges.takes(next)
+                && (start.stretches().isEmpty() || ranges.formsFor(next).isEmpty());
     }
 
     @Override

@@ -21,10 +21,15 @@ final class Narrowings {
     void take(ToGateway.Narrow narrow, int bytes) {
         Kept former = byName.remove(narrow.share());
         shareEquivalents -= former == null ? 0 : former.shareEquivalents;
-        int needed = 2 + narrow.ranges().size() + (int) (bytes / RoomForShares.BYTES_PER_SHARE);
+        int needed = 2
+                + narrow.ranges().size()
+                + narrow.forms().stream()
+                        .mapToInt(form -> 1 + form.parts().size() / Byte.SIZE)
+                        .sum()
+                + (int) (bytes / RoomForShares.BYTES_PER_SHARE);
         if (!narrow.ranges().isEmpty() && room.tryCover(shareEquivalents + needed)) {
             shareEquivalents += needed;
-            byName.put(narrow.share(), new Kept(KeyRanges.of(narrow.ranges()), needed));
+            byName.put(narrow.share(), new Kept(KeyRanges.of(narrow.ranges()).withForms(narrow.forms()), needed));
         }
     }
 

@@ -4,9 +4,12 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.TimeSpellings;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.LargeAnswers;
@@ -15,11 +18,13 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * the writers that were prepared by then, since those may have been confirmed.
  */
 final class Extractor {
+    /** An extract ends once the search for other spellings has taken so many. */
+    private static final int MAX_STEPS = 10_000;
+
     private final GroupContext context;
     private final GroupState state;
     private final WaitingReads waiting;
@@ -72,36 +80,37 @@ final class Extractor {
         var objects = new ByteWriter();
         long beganMicros = context.nowMicros();
         var question = new LargeAnswers.Question(lane, ask.request());
-        KeyRange range = cut(
-                share.objects(),
-                beforeDoubts(ask.share(), ask.selection()),
-                objects,
-                () -> waiting.large().admits(question, () -> answer(lane, ask, awaited)));
+        BooleanSupplier mayBeLarge = () -> waiting.large().admits(question, () -> answer(lane, ask, awaited));
+        List<Key> named = ask.selection().keys();
+        KeyRange range = named.isEmpty()
+                ? cut(share.objects(), beforeDoubts(ask.share(), ask.selection()), objects, mayBeLarge)
+                : pick(share, ask.selection(), objects, mayBeLarge);
         if (range == null) {
             return;
         }
-        Key sample = objects.size() == 0 ? sampleFor(range, share.objects()) : null;
+        List<? extends Span> spans = named.isEmpty()
+                ? List.of(range)
+                : named.stream().filter(range::contains).toList();
+        Key sample = objects.size() == 0 ? sampleFor(ask.share(), range, share) : null;
         CollectionKey collection = objects.size() == 0 && sample == null ? CollectionKey.owning(range.from()) : null;
-        for (KeyRange other : collection == null ? List.<KeyRange>of() : collection.rangesOfOtherTypes()) {
-            // The collection has no type only if no prepared attempt can still give it one by the time that is asked
-            // for.
-            for (Prepared writer : writersOf(ask.share(), other)) {
-                if (writer.earliestTime() <= ask.time()) {
-                    waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
-                    return;
-                }
+        // The collection has no type only if no prepared attempt can still give it one by the time that is asked for.
+        for (Prepared writer :
+                writersOf(ask.share(), collection == null ? List.of() : collection.rangesOfOtherTypes())) {
+            if (writer.earliestTime() <= ask.time()) {
+                waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                return;
             }
         }
         long through = state.last();
-        for (Prepared writer : writersOf(ask.share(), range)) {
+        for (Prepared writer : writersOf(ask.share(), spans)) {
             long below = writer.earliestTime() - 1;
-            if (writer.proposal() <= awaited || below < ask.time() || mayBeWrittenAfter(share, range, below)) {
+            if (writer.proposal() <= awaited || below < ask.time() || mayBeWrittenAfter(share, spans, below)) {
                 waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
                 return;
             }
             through = Math.min(through, below);
         }
-        long since = mayBeWrittenAfter(share, range, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
+        long since = mayBeWrittenAfter(share, spans, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
         var extract = new Extract(since, through, range, objects.toSlice(), sample == null ? Key.EMPTY : sample);
         context.courier()
                 .send(
@@ -129,14 +138,23 @@ final class Extractor {
                 : asked;
     }
 
-    private List<Prepared> writersOf(int share, KeyRange range) {
-        List<Prepared> writers = new ArrayList<>();
-        state.undecided().marks().forEachOverlapping(new Claim(share, range, Claim.Mode.READ), mark -> {
-            if (mark.claim().mode() != Claim.Mode.READ) {
-                writers.add(mark.holder());
-            }
-        });
-        return writers;
+    private List<Prepared> writersOf(int share, List<? extends Span> spans) {
+        return writeMarksOn(share, spans).stream()
+                .map(ClaimTable.Held::holder)
+                .distinct()
+                .toList();
+    }
+
+    private List<ClaimTable.Held<Prepared>> writeMarksOn(int share, List<? extends Span> spans) {
+        List<ClaimTable.Held<Prepared>> marks = new ArrayList<>();
+        for (Span span : spans) {
+            state.undecided().marks().forEachOverlapping(new Claim(share, span, Claim.Mode.READ), mark -> {
+                if (mark.claim().mode() != Claim.Mode.READ) {
+                    marks.add(mark);
+                }
+            });
+        }
+        return marks;
     }
 
     private @Nullable Problem absenceOf(ToGroup.AskExtract ask) {
@@ -146,18 +164,50 @@ final class Extractor {
         return state.moves().serves(ask.share(), ask.moves()) ? null : ToHistory.Unreadable.ELSEWHERE;
     }
 
-    private static boolean mayBeWrittenAfter(ShareObjects share, KeyRange range, long time) {
-        return time < share.horizon() || share.writtenAfter(range, time) != null;
+    private static boolean mayBeWrittenAfter(ShareObjects share, List<? extends Span> spans, long time) {
+        return time < share.horizon() || spans.stream().anyMatch(span -> share.writtenAfter(span, time) != null);
     }
 
     /** Keys of each type are stored apart, so a reader that finds nothing may have asked with the wrong type. */
-    private static @Nullable Key sampleFor(KeyRange range, ObjectTable table) {
+    private @Nullable Key sampleFor(int id, KeyRange range, ShareObjects share) {
         CollectionKey collection = CollectionKey.owning(range.from());
         if (collection == null || collection.kind().withOtherKeys().isEmpty()) {
             return null;
         }
-        Key own = table.firstIn(collection.range());
-        return own != null ? own : collection.firstOfOtherType(table::firstIn);
+        ObjectTable table = share.objects();
+        Key sample = share.spellings().otherOf(range.from());
+        sample = sample != null ? sample : table.firstIn(collection.range());
+        sample = sample != null ? sample : collection.firstOfOtherType(table::firstIn);
+        // A prepared write may commit within the reader's snapshot, and the leader's own check would then pass over it.
+        return sample != null
+                ? sample
+                : writeMarksOn(id, List.of(collection.range())).stream()
+                        .map(mark -> mark.claim().span().from())
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Does what {@link #cut} does, for a selection that names its keys. */
+    private static @Nullable KeyRange pick(
+            ShareObjects share, Selection selection, ByteWriter out, BooleanSupplier mayBeLarge) {
+        boolean isLarge = false;
+        TimeSpellings spellings = share.spellings();
+        for (Key named : selection.keys()) {
+            Key key = share.sizeOf(named) >= 0 ? named : spellings.otherOf(named);
+            if (key != null) {
+                if (!isLarge && out.size() + share.sizeOf(key) >= LargeAnswers.LEAST_BYTES) {
+                    if (!mayBeLarge.getAsBoolean()) {
+                        return null;
+                    }
+                    isLarge = true;
+                }
+                new Change.Put(key, Objects.requireNonNull(share.objectAt(key))).write(out);
+            }
+            if (out.size() >= Extract.FULL_BYTES || spellings.steps() >= MAX_STEPS) {
+                return selection.through(named);
+            }
+        }
+        return selection.range();
     }
 
     /** Writes as many of the selected objects as fit, and returns the range of which they are all, or null if that answer must wait. */

@@ -5,8 +5,8 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Hit;
+import dev.hawser.kernel.lookup.SoughtValues;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.kernel.values.NormalForm;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Indexes;
@@ -150,19 +150,22 @@ final class IndexReader {
             if (index.hasShareAbove(ask.highestShare())) {
                 return ToHistory.Unreadable.ELSEWHERE;
             }
-            Slice value = isForDuplicates() ? duplicatedValue() : NormalForm.of(ask.value());
-            long hash = index.hashOf(value);
+            List<Slice> values = isForDuplicates() ? List.of(duplicatedValue()) : SoughtValues.in(ask.value());
             List<Integer> holders = new ArrayList<>();
             int most = isForDuplicates() ? SHOWN_DUPLICATES : MAX_HITS + 1;
-            for (int holder = index.first(hash);
-                    holder != Holders.NONE && holders.size() < most;
-                    holder = index.holders().next(holder)) {
-                holders.add(holder);
-                if (holders.size() > FEW_HITS && mustWait()) {
-                    return null;
+            long lastRemoval = 0;
+            for (long hash : values.stream().mapToLong(index::hashOf).distinct().toArray()) {
+                lastRemoval = Math.max(lastRemoval, index.lastRemovalOf(hash));
+                for (int holder = index.first(hash);
+                        holder != Holders.NONE && holders.size() < most;
+                        holder = index.holders().next(holder)) {
+                    holders.add(holder);
+                    if (holders.size() > FEW_HITS && mustWait()) {
+                        return null;
+                    }
                 }
             }
-            Problem problem = holders.size() > MAX_HITS ? TOO_MANY : read(holders, value, index.lastRemovalOf(hash));
+            Problem problem = holders.size() > MAX_HITS ? TOO_MANY : read(holders, values, lastRemoval);
             if (admitted) {
                 waiting.large().onSent(question(), Math.max(bytes, LargeAnswers.LEAST_BYTES), beganMicros);
             }
@@ -179,7 +182,7 @@ final class IndexReader {
             return new LargeAnswers.Question(lane, ask.request());
         }
 
-        private @Nullable Problem read(List<Integer> holders, Slice value, long lastRemoval) {
+        private @Nullable Problem read(List<Integer> holders, List<Slice> values, long lastRemoval) {
             List<Hit> hits = new ArrayList<>();
             long since = lastRemoval;
             for (int holder : holders) {
@@ -191,7 +194,7 @@ final class IndexReader {
                 ShareObjects objects = state.shareFor(share.id(), key);
                 byte[] object = objects.objectAt(key);
                 since = Math.max(since, objects.lastWriteOf(key));
-                if (object != null && index.has(object, value)) {
+                if (object != null && hasAny(object, values)) {
                     hits.add(new Hit(share.name(), share.generation(), key, Slice.of(object)));
                     bytes += share.name().length() + key.length() + object.length;
                 }
@@ -201,14 +204,14 @@ final class IndexReader {
                     return TOO_MANY;
                 }
             }
-            sendOrWait(hits, since, value);
+            sendOrWait(hits, since, values);
             return null;
         }
 
-        private void sendOrWait(List<Hit> hits, long since, Slice value) {
+        private void sendOrWait(List<Hit> hits, long since, List<Slice> values) {
             long through = state.last();
             for (Prepared writer : state.undecided().all()) {
-                if (!mayChangeAnswer(writer, value)) {
+                if (values.stream().noneMatch(value -> mayChangeAnswer(writer, value))) {
                     continue;
                 }
                 long below = writer.earliestTime() - 1;
@@ -244,6 +247,10 @@ final class IndexReader {
                 }
             }
             return false;
+        }
+
+        private boolean hasAny(byte[] object, List<Slice> values) {
+            return values.stream().anyMatch(value -> index.has(object, value));
         }
 
         private boolean isForDuplicates() {

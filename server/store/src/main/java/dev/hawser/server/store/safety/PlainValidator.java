@@ -6,6 +6,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.store.log.Rehearsal;
+import java.util.Set;
 
 /**
  * Finds most plain attempts <em>clear</em> by their bytes. A clear attempt would pass the {@link Validator}, the {@link UnseenWrites} and the {@link Rehearsal}, and each of its
@@ -47,6 +48,12 @@ final class PlainValidator {
                         : kind == Write.REPLACE
                                 && isPresent(attempts, attempt, share, write)
                                 && !covers(attempts, attempt, share, write)) {
+                    return false;
+                }
+                if (kind == ChangeCursor.PUT
+                        && decided.mayBeWrittenAfter(share, attempts.hash(write), attempts.snapshot(attempt))
+                        && decided.unseen.mayNarrow(
+                                share, decode(attempts, attempt, write), Set.of(), attempts.snapshot(attempt))) {
                     return false;
                 }
                 if (kind != ChangeCursor.DELETE
@@ -92,11 +99,14 @@ final class PlainValidator {
                 : decided.share(share).sizeOf(attempts.key(attempt, write)) >= 0;
     }
 
-    private boolean covers(PlainAttempts attempts, int attempt, int share, int write) {
+    private static Write decode(PlainAttempts attempts, int attempt, int write) {
         int start = attempts.writeStart(write);
-        var replace = (Write.Replace)
-                Write.read(new ByteReader(attempts.array(attempt), start, attempts.writeEnd(write) - start));
+        return Write.read(new ByteReader(attempts.array(attempt), start, attempts.writeEnd(write) - start));
+    }
+
+    private boolean covers(PlainAttempts attempts, int attempt, int share, int write) {
+        var replace = (Write.Replace) decode(attempts, attempt, write);
         return replace.covers(decided.share(share).objectAt(replace.key()))
-                && !decided.unseen.mayNarrow(share, replace, attempts.snapshot(attempt));
+                && !decided.unseen.mayNarrow(share, replace, Set.of(), attempts.snapshot(attempt));
     }
 }

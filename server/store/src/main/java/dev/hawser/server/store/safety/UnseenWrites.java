@@ -7,16 +7,23 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyForm;
+import dev.hawser.kernel.values.LostTypes;
 import dev.hawser.kernel.values.Narrowing;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Obstacle;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client checks a blind write against its snapshot: that its type of key is its map's, and that it loses no digits of what it replaces. This
+ * A client checks a blind write against its snapshot: that its type of key is its map's, and that it loses no digits or types of what it replaces. This
  * finds the later writes that such a check could not see. The attempt then loses as in any conflict, and its next run sees them. It lives and
  * dies with a term.
  *
@@ -26,12 +33,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class UnseenWrites {
     private static final int SLOTS = 1 << 15;
+    private static final int FIRST_KEYS = 8;
 
     /** By the code of a kind, a bit for each kind that differs from it only in its type of key. */
     private final int[] rivalKinds = new int[' '];
 
     /** By the hash of a collection's name, a bit for each kind that an attempt of this term would write. Nearly all names have one type. */
     private final short[] usedKinds = new short[SLOTS];
+
+    /** By the hash of a collection, a key that it has had. While that is there, it spares a search in the order of the keys. */
+    private final @Nullable Key[] witnesses = new Key[1 << 10];
 
     private final DecidedState decided;
 
@@ -77,10 +88,21 @@ final class UnseenWrites {
     @Nullable
     Obstacle obstacleTo(Attempt attempt) {
         for (Part part : attempt.parts()) {
+            Map<Key, Set<String>> floats = new HashMap<>();
+            for (Guard guard : part.guards()) {
+                if (guard instanceof Guard.FloatField field) {
+                    floats.computeIfAbsent(field.key(), any -> new HashSet<>()).add(field.name());
+                } else if (guard instanceof Guard.KeysOfForm keys) {
+                    Obstacle obstacle = otherFormIn(part.share(), keys.form(), attempt.snapshot());
+                    if (obstacle != null) {
+                        return obstacle;
+                    }
+                }
+            }
             KeyRange checked = null;
             for (Write write : part.writes()) {
                 Key key = write.key();
-                if (mayNarrow(part.share(), write, attempt.snapshot())) {
+                if (mayNarrow(part.share(), write, floatsAt(key, floats), attempt.snapshot())) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), key);
                 }
                 boolean needsCheck = !(write instanceof Change.Delete)
@@ -99,16 +121,62 @@ final class UnseenWrites {
         return null;
     }
 
-    boolean mayNarrow(int share, Write write, long snapshot) {
+    private static Set<String> floatsAt(Key key, Map<Key, Set<String>> byPrefix) {
+        CollectionKey collection = byPrefix.isEmpty() ? null : CollectionKey.owning(key);
+        return collection == null ? Set.of() : byPrefix.getOrDefault(collection.prefix(), Set.of());
+    }
+
+    boolean mayNarrow(int share, Write write, Set<String> floats, long snapshot) {
         // A client sends a plain patch only for an object that it has read.
-        if (!write.isPatch()
-                || write instanceof Change
-                || write.carriedFields().length == 0
+        boolean isBlindPatch = write.isPatch() && !(write instanceof Change);
+        byte[] fields = write.carriedFields();
+        if (!(isBlindPatch || write instanceof Change.Put)
+                || fields.length == 0
                 || decided.writtenAfter(share, write.key(), snapshot) == null) {
             return false;
         }
         byte[] object = decided.share(share).objectAt(write.key());
-        return object != null && Narrowing.mayBeIn(write.carriedFields(), write instanceof Write.Replace, object);
+        return object != null
+                && (LostTypes.mayBeIn(fields, object)
+                        || (isBlindPatch && Narrowing.mayBeIn(fields, write instanceof Write.Replace, floats, object)));
+    }
+
+    /** A collection may have been filled in another form if its first keys are all of one, and all later than the snapshot. */
+    private @Nullable Obstacle otherFormIn(int share, KeyForm form, long snapshot) {
+        int slot = (31 * share + form.prefix().hashCode()) & (witnesses.length - 1);
+        Key witness = witnesses[slot];
+        KeyRange range = form.range();
+        if (witness != null
+                && range.contains(witness)
+                && decided.share(share).sizeOf(witness) >= 0
+                && form.admits(witness)) {
+            return null;
+        }
+        Key misfit = null;
+        var keys = decided.share(share).objects().scan(range);
+        for (int seen = 0; seen < FIRST_KEYS && keys.next(); seen++) {
+            if (decided.writtenAfter(share, keys.key(), snapshot) == null || form.admits(keys.key())) {
+                witnesses[slot] = keys.key();
+                return null;
+            }
+            misfit = keys.key();
+        }
+        if (misfit != null) {
+            return Obstacle.lasting(Denial.Reason.CONFLICT, share, misfit);
+        }
+        ClaimTable.Held<Prepared> mark = decided.undecided
+                .marks()
+                .find(
+                        new Claim(share, range, Claim.Mode.READ),
+                        held -> held.claim().mode() != Claim.Mode.READ
+                                && !form.admits(held.claim().span().from()));
+        return mark == null
+                ? null
+                : waitFor(mark.holder(), share, mark.claim().span().from());
+    }
+
+    private static Obstacle waitFor(Prepared rival, int share, Key key) {
+        return rival.isParked() ? Obstacle.lasting(Denial.Reason.IN_DOUBT, share, key) : Obstacle.passing(share, key);
     }
 
     private @Nullable Obstacle otherKeyTypeIn(int share, CollectionKey collection, Key key, long snapshot) {
@@ -124,9 +192,7 @@ final class UnseenWrites {
             } else if (mark == null || isFilled) {
                 return Obstacle.lasting(Denial.Reason.CONFLICT, share, key);
             }
-            return mark.holder().isParked()
-                    ? Obstacle.lasting(Denial.Reason.IN_DOUBT, share, key)
-                    : Obstacle.passing(share, key);
+            return waitFor(mark.holder(), share, key);
         }
         return null;
     }

@@ -5,27 +5,36 @@ import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.store.log.Command;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** Clients that check the type of key only against their snapshots cannot give a map two types. */
 class UnseenWritesTest {
+    private static final CollectionKey TUPLES = CollectionKey.of("jobs", CollectionKind.TUPLE_MAP);
     private static final List<Key> KEYS = List.of(
             CollectionKey.of("jobs", CollectionKind.STRING_MAP).keyOf("7"),
             CollectionKey.of("jobs", CollectionKind.INTEGER_MAP).keyOf(7L),
-            CollectionKey.of("jobs", CollectionKind.TUPLE_MAP).keyOf(List.of(7L)));
+            TUPLES.keyOf(List.of(7L)),
+            TUPLES.keyOf(List.of(7L, 8L)));
 
     @Test
     void whateverIsPreparedOrBatchedAndWheneverTheLeaderChanges() {
@@ -40,10 +49,10 @@ class UnseenWritesTest {
                 decider = random.nextInt(8) == 0 ? new Decider(state, state.term + 2) : decider;
                 for (int i = 0; i < 2; i++) {
                     List<Key> held = keysIn(state);
-                    underWay.add(group.attempt(
+                    underWay.add(
                             held.isEmpty()
-                                    ? put(KEYS.get(random.nextInt(KEYS.size())))
-                                    : new Change.Delete(held.get(0))));
+                                    ? filling(group, KEYS.get(random.nextInt(KEYS.size())))
+                                    : group.attempt(new Change.Delete(held.get(0))));
                 }
                 Decider.Draft draft = decider.begin(state.last() + 10, 0, 0);
                 for (Prepared prepared : List.copyOf(state.undecided().all())) {
@@ -89,6 +98,50 @@ class UnseenWritesTest {
                 .isFalse();
         assertThat(passesAfter(unset, new Write.PatchIfPresent(key, notHeld))).isTrue();
         assertThat(passesAfter(unset, new Write.Replace(key, notHeld))).isFalse();
+    }
+
+    @Test
+    void soDoesWhatMayBeALaterValueWithoutItsType() {
+        Key key = KEYS.get(0);
+        byte[] decimal = Values.ofDecimal(new BigDecimal("1.50"));
+        byte[] instant = Values.ofInstant(Instant.EPOCH);
+        List<Function<byte[], byte[]>> places = List.of(
+                value -> Fields.of("", value),
+                value -> Fields.of("all", Values.ofParts(Tag.LIST, List.of(value))),
+                value -> Fields.of("inner", Tag.RECORD.with(Fields.of("one", value))));
+        for (Function<byte[], byte[]> place : places) {
+            for (Function<byte[], Write> write : List.of(
+                    place.<Write>andThen(fields -> new Change.Put(key, fields)),
+                    place.<Write>andThen(fields -> new Write.Replace(key, fields)),
+                    place.<Write>andThen(fields -> new Write.PatchIfPresent(key, fields)))) {
+                assertThat(passesAfter(place.apply(decimal), write.apply(Values.ofDouble(0.25))))
+                        .isFalse();
+                assertThat(passesAfter(place.apply(instant), write.apply(Values.ofString("1970"))))
+                        .isFalse();
+                assertThat(passesAfter(place.apply(decimal), write.apply(Values.ofLong(2))))
+                        .isTrue();
+                assertThat(passesAfter(place.apply(Values.ofDouble(0.25)), write.apply(decimal)))
+                        .isTrue();
+            }
+        }
+    }
+
+    private static Attempt filling(ScriptedGroup group, Key key) {
+        Attempt plain = group.attempt(put(key));
+        if (!TUPLES.range().contains(key)) {
+            return plain;
+        }
+        var form = new KeyForm(
+                TUPLES.prefix(), Collections.nCopies(TUPLES.partsOf(key).size(), KeyForm.Part.INTEGER));
+        var part = new Part(SHARE, List.of(), List.of(new Guard.KeysOfForm(form)), List.of(put(key)));
+        return new Attempt(
+                plain.id(),
+                plain.number(),
+                plain.rank(),
+                plain.snapshot(),
+                plain.acknowledgement(),
+                List.of(part),
+                plain.digest());
     }
 
     private static byte[] position(double x, double y) {

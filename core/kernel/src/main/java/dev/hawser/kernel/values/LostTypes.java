@@ -1,0 +1,85 @@
+package dev.hawser.kernel.values;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Recognises a value that may be a stored one without its type: a float for a decimal, or what JSON makes of a value that it cannot hold. */
+public final class LostTypes {
+    /** A writer could nest lists until the stack overflows. */
+    private static final int MAX_DEPTH = 16;
+
+    private LostTypes() {}
+
+    /** Tells whether the fields have such a value in a place where the object has none. */
+    public static boolean mayBeIn(byte[] fields, byte[] object) {
+        try {
+            return mayBeIn(List.of(Slice.of(Tag.RECORD.with(fields))), List.of(Slice.of(Tag.RECORD.with(object))), 0);
+        } catch (MalformedException unreadable) {
+            return false;
+        }
+    }
+
+    /** Takes the values of one place. All elements of a collection have the same place. */
+    private static boolean mayBeIn(List<Slice> written, List<Slice> stored, int depth) {
+        if (written.isEmpty() || stored.isEmpty() || depth > MAX_DEPTH) {
+            return false;
+        }
+        if (replaces(written, Tag.FLOAT, stored, Tag.DECIMAL)
+                || replaces(written, Tag.STRING, stored, Tag.DECIMAL, Tag.UUID, Tag.INSTANT, Tag.DURATION)
+                || replaces(written, Tag.RECORD, stored, Tag.BYTES, Tag.SET, Tag.MAP)
+                || mayBeIn(elementsOf(written), elementsOf(stored), depth + 1)) {
+            return true;
+        }
+        NavigableMap<byte[], List<Slice>> storedFields = fieldsOf(stored);
+        for (Map.Entry<byte[], List<Slice>> field : fieldsOf(written).entrySet()) {
+            if (mayBeIn(field.getValue(), storedFields.getOrDefault(field.getKey(), List.of()), depth + 1)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean replaces(List<Slice> written, Tag plain, List<Slice> stored, Tag... typed) {
+        return has(written, plain) && !has(stored, plain) && Stream.of(typed).anyMatch(tag -> has(stored, tag));
+    }
+
+    private static boolean has(List<Slice> values, Tag tag) {
+        for (Slice value : values) {
+            if (tag.marks(value)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Slice> elementsOf(List<Slice> values) {
+        List<Slice> elements = new ArrayList<>();
+        for (Slice value : values) {
+            if (Tag.LIST.marks(value) || Tag.SET.marks(value) || Tag.MAP.marks(value)) {
+                elements.addAll(Values.toParts(Tag.of(value), value));
+            }
+        }
+        return elements;
+    }
+
+    private static NavigableMap<byte[], List<Slice>> fieldsOf(List<Slice> values) {
+        NavigableMap<byte[], List<Slice>> fields = new TreeMap<>(Arrays::compare);
+        for (Slice value : values) {
+            if (Tag.RECORD.marks(value)) {
+                for (ByteReader in = Tag.RECORD.payload(value).reader(); in.hasMore(); ) {
+                    fields.computeIfAbsent(in.readBytes(), name -> new ArrayList<>(1))
+                            .add(in.readSlice());
+                }
+            }
+        }
+        return fields;
+    }
+}
