@@ -10,6 +10,6 @@ Reports: none. Harm: crash. State: fixed.
 
 **Fix.** If the lists would have over 64 numbers for each part of the attempt, the leader logs a wide `Park`. Its doubts give only the lowest and the highest of those shares. Clients use the list only to hold a view back, so naming too many is safe.
 
-**Cost.** A new record of format 9. Until every server has that, such a commit is not parked, and holds its shares still. After a catch-up, a view that has such a doubt also waits for open shares that merely lie between the bounds. A 0.4.0 client takes the bounds for the whole list. After a catch-up it may show the commit in one share while reads of its keys in another still wait or fail.
+**Cost.** A new record of format 9. Until every server has that, such a commit is not parked, and holds its shares still. After a catch-up, a view that has such a doubt also waits for open shares that merely lie between the bounds. For a client of 0.4.0, the gateway [spells the bounds out](an-old-client-misreads-a-wide-doubt.md).
 
 **Test.** `ApplierTest.theDoubtsOfAWideAttemptGrowOnlyAsItDoesAndLeaveOutNoShare`.

@@ -219,18 +219,22 @@ test('a commit in doubt hides its keys, and appears in all its shares at once', 
   expect(seen).toEqual([undefined, ['left', 'arrived']]);
 });
 
-test('half a commit that came inside a copy is not shown', async () => {
-  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
-  await gateway.freshCopy(1, putSlot('a', 'left'));
-  await gateway.entry(2, 150, doubtOn('b', 1));
-  await gateway.endFrame(200);
-  await gateway.endFrame(250);
-  expect(hawser.snapshot().time).toBe(100);
+// A doubt over very many shares has a 0, and then only the lowest and the highest of them.
+test.for([{ others: [1] }, { others: [0, 1, 9] }])(
+  'half a commit that came inside a copy is not shown: $others',
+  async ({ others }) => {
+    const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+    await gateway.freshCopy(1, putSlot('a', 'left'));
+    await gateway.entry(2, 150, doubtOn('b', ...others));
+    await gateway.endFrame(200);
+    await gateway.endFrame(250);
+    expect(hawser.snapshot().time).toBe(100);
 
-  await gateway.entry(2, 280, endDoubt, putSlot('b', 'arrived'));
-  await gateway.endFrame(300);
-  expect([yard.get(hawser.snapshot(), 'a'), ship.get(hawser.snapshot(), 'b')]).toEqual(['left', 'arrived']);
-});
+    await gateway.entry(2, 280, endDoubt, putSlot('b', 'arrived'));
+    await gateway.endFrame(300);
+    expect([yard.get(hawser.snapshot(), 'a'), ship.get(hawser.snapshot(), 'b')]).toEqual(['left', 'arrived']);
+  },
+);
 
 test('a body that meets a doubt waits for it, even if it swallows the error', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();

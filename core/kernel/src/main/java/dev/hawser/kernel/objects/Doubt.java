@@ -34,8 +34,12 @@ public record Doubt(TxId id, List<Span> spans, List<Integer> otherShares) {
         return List.of(BOUNDS_FOLLOW, Collections.min(shares), Collections.max(shares));
     }
 
+    public boolean isWide() {
+        return otherShares.size() == 3 && otherShares.get(0) == BOUNDS_FOLLOW;
+    }
+
     public boolean mayAlsoWrite(int share) {
-        if (otherShares.size() == 3 && otherShares.get(0) == BOUNDS_FOLLOW) {
+        if (isWide()) {
             return otherShares.get(1) <= share && share <= otherShares.get(2);
         }
         return otherShares.contains(share);

@@ -56,6 +56,9 @@ final class Frame {
     /** What the last section takes in the heap, or 0 if all sessions share its bytes. */
     private long sectionBytes;
 
+    /** Is null unless the client needs them spelled out, and once that has been seen to. */
+    private @Nullable WideDoubts wideDoubts;
+
     private long tailBytes;
     private boolean begun;
     private boolean bulky;
@@ -98,17 +101,35 @@ final class Frame {
         return frame;
     }
 
-    private void addBase(NetChangePiece piece, ShareWindow window) {
+    /** Has the frame end with the doubts if the client will take it for a catch-up, which it may yet become on a slow link. */
+    void spellOut(WideDoubts doubts, boolean hasJoins) {
+        wideDoubts = doubts;
+        if (bulky || hasJoins) {
+            onCatchUp();
+        }
+    }
+
+    private void onCatchUp() {
+        if (wideDoubts != null) {
+            wideDoubts.spellOutIn(this);
+            wideDoubts = null;
+        }
+    }
+
+    void add(Piece piece, ShareWindow window) {
         pieces.add(piece);
         versions.add(window.version());
+    }
+
+    private void addBase(NetChangePiece piece, ShareWindow window) {
+        add(piece, window);
         baseBytes += window.version().bytes();
         bulky = true;
     }
 
     private void addTail(int share, Entries entries, ShareWindow window, Counts counts) {
         if (!entries.isEmpty()) {
-            pieces.add(new TailPiece(share, entries, counts));
-            versions.add(window.version());
+            add(new TailPiece(share, entries, counts), window);
             tailBytes += entries.byteCount() + SECTION_OVERHEAD_BYTES;
         }
     }
@@ -218,6 +239,7 @@ final class Frame {
                 && (begun || tail.nextEntryExceeds(outlet.partBytes()))) {
             tail.tryFolding();
             bulky = true;
+            onCatchUp();
         }
         Section section = piece.nextWithin(rangesOf.apply(piece.share()), room);
         // A collector may set twice its size aside for a large array.

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.wire.ResumePoint;
+import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
@@ -19,6 +20,7 @@ final class FrameMaker {
     private final Cadence cadence;
     private final Probes probes;
     private final LongConsumer hurryTo;
+    private boolean spellsOutDoubts;
 
     /** The consumer is given a time that a frame should reach without waiting for the next beat. */
     FrameMaker(
@@ -42,6 +44,10 @@ final class FrameMaker {
         this.hurryTo = hurryTo;
     }
 
+    void suitClientOf(int newestVersion) {
+        spellsOutDoubts = newestVersion < WideDoubts.UNDERSTOOD_SINCE;
+    }
+
     /** Returns the frame that follows the view, or null if none is due or can be made yet. */
     @Nullable
     Frame next(long view, boolean onBeat, Function<Integer, @Nullable ResumePoint> resumePoints) {
@@ -49,7 +55,13 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        Capture capture = Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy);
+        WideDoubts doubts = spellsOutDoubts ? new WideDoubts() : null;
+        Capture capture = Capture.of(
+                open.shares(),
+                open.groups(),
+                view,
+                movedCopies::needsFreshCopy,
+                doubts == null ? ShareTap::window : doubts::capture);
         if (capture == null) {
             return null;
         }
@@ -63,6 +75,10 @@ final class FrameMaker {
         }
         Frame frame =
                 Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), resumePoints, counts);
+        if (doubts != null && open.size() > 1) {
+            capture.sourcesThrough(frame.view()).forEach(source -> doubts.add(source.share(), source.window()));
+            frame.spellOut(doubts, joined);
+        }
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }

@@ -67,7 +67,8 @@ public final class Capture {
         return window == null || time < window.baseTime() || time < window.horizon() ? null : window;
     }
 
-    private static @Nullable Capture of(
+    /** Captures each share by the window that the function gives, which it calls once for each. */
+    public static @Nullable Capture of(
             OpenShare[] open,
             GroupProgress[] groups,
             long view,

@@ -108,6 +108,7 @@ final class Session implements Caller, Fetches.Reader {
                 services.hold(shares, identity, hello.operator(), hello.role() != ToGateway.Hello.Role.SHORTCUT),
                 hello.resumePoints(),
                 !shortcut);
+        frames.suitClientOf(hello.newestVersion());
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
