@@ -39,12 +39,14 @@ public final class ClusterFixture {
     private static void servePlain() throws Exception {
         try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1).groups(2))) {
             var cargo = new Cargo(cluster.connect());
+            var writer = new WritePlayer(cluster.connect());
             var player = new ScriptPlayer(cluster.connect());
             converse(cluster.addresses(), words -> switch (words[0]) {
                 case "write-cargo" -> cargo.write();
                 case "check-cargo" -> cargo.check();
                 case "write-jobs" -> cargo.writeJobs();
                 case "check-jobs" -> cargo.checkJobs();
+                case "write" -> writer.play(words[1], words[2], words[3], words[4]);
                 case "play" -> player.play(words[1], words[2]);
                 default -> throw new IllegalArgumentException("There is no command " + words[0]);
             });

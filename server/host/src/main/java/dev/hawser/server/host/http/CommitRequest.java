@@ -113,14 +113,19 @@ final class CommitRequest {
 
     /** Keeps a list's order in step with its values: only an element that is there can be replaced, and only one that is not appended. */
     private static void order(ShareWriter share, String operation, CollectionKey list, Key key) {
-        TypedJson.require(share.writesTo(key).isEmpty(), "a commit may write an element of a list only once");
         Key element =
                 Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
         if (operation.equals("delete")) {
             share.write(new Write.Unplace(list.prefix(), element));
             return;
         }
-        share.guard(new Guard.Presence(key, operation.equals("put")));
+        boolean mustBeThere = operation.equals("put");
+        List<Write> earlier = share.writesTo(key);
+        if (earlier.isEmpty()) {
+            share.guard(new Guard.Presence(key, mustBeThere));
+        } else if (mustBeThere == (earlier.get(earlier.size() - 1) instanceof Change.Delete)) {
+            share.failGuard(key);
+        }
         if (operation.equals("append")) {
             share.write(new Write.Place(list.prefix(), element, Write.Where.LAST, Key.EMPTY, false));
         }

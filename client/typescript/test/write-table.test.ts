@@ -1,0 +1,229 @@
+import { expect, test } from 'vitest';
+import {
+  AbortedError,
+  Decimal,
+  type Hawser,
+  Instant,
+  KeyOccupiedError,
+  MappingError,
+  type Share,
+  type Transaction,
+} from '../src/index.js';
+import { keyOfBytes } from '../src/kernel/keys.js';
+import { scan } from '../src/kernel/tree.js';
+import { Kind, prefixOf } from '../src/values/collection-keys.js';
+import { useCluster } from './support/cluster.js';
+
+// An older and a newer program make each write, and each pair of writes, by every path: from Java and TypeScript in an open share, in
+// ranges and in a share that is not open, and over HTTP. WritePlayer.java is the Java half.
+const cluster = useCluster('plain');
+
+const boxOf = (number: string, kg: number, colour: string) => ({
+  number,
+  kg,
+  fee: new Decimal(`${kg}.50`),
+  eta: new Instant(kg),
+  lid: { colour },
+});
+const STORED = {
+  newer: { ...boxOf('newer', 1, 'blue'), lid: { colour: 'blue', lock: 'seal' }, owner: 'Ada' },
+  older: boxOf('older', 2, 'grey'),
+};
+const SHAPE = { number: 'string', kg: 'number', fee: 'decimal', eta: 'instant', lid: { colour: 'string' } } as const;
+const PROGRAMS = {
+  older: { shape: SHAPE, box: boxOf('built', 3, 'red') },
+  newer: {
+    shape: { ...SHAPE, lid: { colour: 'string', lock: 'string' }, owner: 'string' },
+    box: { ...boxOf('built', 3, 'red'), lid: { colour: 'red', lock: 'bolt' }, owner: 'Bea' },
+  },
+} as const;
+type Program = keyof typeof PROGRAMS;
+
+/** Each case has one collection of every kind. */
+function useOf(tx: Transaction, share: Share, name: string, program: Program) {
+  const { shape, box } = PROGRAMS[program];
+  const [map, queue, list] = [
+    share.map(name).withShape(shape),
+    share.queue(name).withShape(shape),
+    share.list(name).withShape(shape),
+  ];
+  return { tx, box, map, queue, list, set: share.set(name), counter: share.counter(name) };
+}
+
+class AbsentError extends Error {}
+
+interface Action {
+  make(use: ReturnType<typeof useOf>, key: string): unknown;
+  /** The same write over HTTP, if that has one. */
+  http?(key: string, value: object): object;
+}
+
+const ACTIONS = {
+  put: { make: ({ tx, map, box }, key) => map.put(tx, key, box), http: (key, value) => ({ key, value }) },
+  overwrite: { make: ({ tx, map, box }, key) => map.overwrite(tx, key, box), http: (key, value) => ({ key, value }) },
+  delete: { make: ({ tx, map }, key) => map.delete(tx, key), http: (key) => ({ op: 'delete', key }) },
+  setLid: { make: ({ tx, map, box }, key) => map.update(tx, key, { set: { lid: box.lid } }) },
+  addKg: { make: ({ tx, map }, key) => map.update(tx, key, { add: { kg: 1 } }) },
+  move: { make: ({ tx, map }, key) => map.moveTo(tx, key, map, 'absent') },
+  enqueue: { make: ({ tx, queue, box }) => queue.append(tx, box), http: (_, value) => ({ kind: 'queue', value }) },
+  poll: { make: ({ tx, queue }) => queue.poll(tx) },
+  appendToList: {
+    make: ({ tx, list, box }, key) => list.append(tx, key, box),
+    http: (key, value) => ({ kind: 'list', op: 'append', key, value }),
+  },
+  replaceInList: {
+    make({ tx, list, box }, key) {
+      if (!list.replace(tx, key, box)) throw new AbsentError();
+    },
+    http: (key, value) => ({ kind: 'list', key, value }),
+  },
+  removeFromList: {
+    make: ({ tx, list }, key) => list.remove(tx, key),
+    http: (key) => ({ kind: 'list', op: 'delete', key }),
+  },
+  addToSet: { make: ({ tx, set }, key) => set.add(tx, key), http: (key) => ({ kind: 'set', key }) },
+  deleteFromSet: {
+    make: ({ tx, set }, key) => set.delete(tx, key),
+    http: (key) => ({ kind: 'set', op: 'delete', key }),
+  },
+  addToCounter: {
+    make: ({ tx, counter }) => counter.add(tx, 2),
+    http: () => ({ kind: 'counter', op: 'add', value: 2 }),
+  },
+  setCounter: { make: ({ tx, counter }) => counter.set(tx, 0), http: () => ({ kind: 'counter', value: 0 }) },
+} satisfies Record<string, Action>;
+
+type Write = readonly [action: keyof typeof ACTIONS, key: string];
+
+const each = (actions: Write[0][], keys: string[]): Write[] =>
+  actions.flatMap((action) => keys.map((key) => [action, key] as const));
+
+/** The writes of a group meet in a key, or in the check for lost fields. */
+const GROUPS = [
+  [
+    ...each(['put', 'setLid'], ['newer', 'older', 'absent']),
+    ...each(['delete', 'addKg', 'appendToList', 'replaceInList', 'removeFromList'], ['newer', 'absent']),
+    ...each(['overwrite', 'move'], ['newer']),
+    ...each(['enqueue', 'poll'], ['']),
+  ],
+  each(['addToSet', 'deleteFromSet'], ['newer', 'absent']),
+  each(['addToCounter', 'setCounter'], ['']),
+];
+
+interface Case {
+  collection: string;
+  writes: Write[];
+}
+
+/** Makes a transaction of each case in the share, and tells how they ended. */
+type Path = (share: string, program: Program, cases: Case[]) => Promise<string[]>;
+
+const REACHES = ['open', 'ranges', 'remote'] as const;
+
+const inJava =
+  (reach: string): Path =>
+  async (share, program, cases) =>
+    (await cluster.ask(`write ${share} ${reach} ${program} ${JSON.stringify(cases)}`)).split(' ');
+
+const inTypeScript =
+  (hawser: Hawser, reach: string): Path =>
+  async (name, program, cases) => {
+    const ranges = cases.map(({ collection }) => ({ collection }));
+    const share = await (reach === 'remote'
+      ? hawser.remote(name)
+      : hawser.open(name, reach === 'ranges' ? { ranges } : {}));
+    async function play({ collection, writes }: Case) {
+      try {
+        await hawser.transact((tx) =>
+          writes.forEach(([action, key]) => ACTIONS[action].make(useOf(tx, share, collection, program), key)),
+        );
+        return 'committed';
+      } catch (failure) {
+        if (failure instanceof MappingError) return 'refused';
+        if ([AbortedError, KeyOccupiedError, AbsentError].some((type) => failure instanceof type)) return 'aborted';
+        throw failure;
+      }
+    }
+    return Promise.all(cases.map(play));
+  };
+
+const overHttp: Path = (share, program, cases) => {
+  const { box } = PROGRAMS[program];
+  const value = { ...box, fee: { $decimal: `${box.fee}` }, eta: { $instant: `${box.eta}` } };
+  async function play({ collection, writes }: Case) {
+    const forms = writes.map(([action, key]) => (ACTIONS[action] as Action).http?.(key, value));
+    if (forms.includes(undefined)) return 'impossible';
+    const body = JSON.stringify({ writes: forms.map((form) => ({ share, collection, ...form })) });
+    const response = await fetch(`http://${cluster.addresses}/v1/commit`, { method: 'POST', body });
+    const text = await response.text();
+    return { 200: 'committed', 409: 'aborted' }[response.status] ?? text;
+  }
+  return Promise.all(cases.map(play));
+};
+
+/** Returns each case's ending, and the bytes that its collections then have. */
+async function resultsOf(owner: Hawser, name: string, path: Path, program: Program, cases: Case[]) {
+  const share = await owner.create(name);
+  await owner.transact((tx) => {
+    for (const { collection } of cases) {
+      const { map, queue, list, set, counter } = useOf(tx, share, collection, 'newer');
+      for (const [key, box] of Object.entries(STORED)) {
+        map.put(tx, key, box);
+        queue.append(tx, box);
+        list.append(tx, key, box);
+        set.add(tx, key);
+        counter.add(tx, 1);
+      }
+    }
+  });
+  const endings = await path(name, program, cases);
+  await owner.transact((tx) => share.counter('done').add(tx, 1));
+  const { tree } = owner.snapshot().copyOf(name);
+  return cases.map(({ collection, writes }, i) => ({
+    writes: writes.join(' and '),
+    ending: endings[i],
+    // A queue's keys hold the times of commits.
+    stored: scan(tree, { from: collection, to: `${collection} ` }).map(
+      ({ key, object }) => `${key.startsWith(prefixOf(collection, Kind.queue)) ? 'queued' : key} ${keyOfBytes(object)}`,
+    ),
+  }));
+}
+
+const ROWS = GROUPS.flatMap((group) =>
+  group.flatMap((first) => (['older', 'newer'] as const).map((program) => ({ first, program, group }))),
+);
+
+test.for(ROWS)(
+  '$first, alone and before any write, does the same by every path: $program program',
+  async ({ first, program, group }) => {
+    const [owner, writer] = [await cluster.connect(), await cluster.connect()];
+    const cases = [[first], ...group.map((next) => [first, next])].map((writes, i) => ({
+      collection: `case${i}`,
+      writes,
+    }));
+    const resultsBy = (label: string, path: Path) =>
+      resultsOf(owner, `${program}/${first.join('')}/${label}`, path, program, cases);
+
+    const [http, ...inThisClient] = await Promise.all([
+      resultsBy('http', overHttp),
+      ...REACHES.map((reach) => resultsBy(reach, inTypeScript(writer, reach))),
+    ]);
+    const expected = inThisClient[0]!;
+    // Java refuses a write at once, and TypeScript only when the body returns, which the second write may prevent.
+    const isFirstRefused = expected[0]!.ending === 'refused';
+    const ofJava = expected.map((one) =>
+      isFirstRefused && one.ending === 'aborted' ? { ...one, ending: 'refused' } : one,
+    );
+
+    for (const [i, reach] of REACHES.entries()) {
+      expect.soft(inThisClient[i], `TypeScript, ${reach}`).toEqual(expected);
+      expect.soft(await resultsBy(`java-${reach}`, inJava(reach)), `Java, ${reach}`).toEqual(ofJava);
+    }
+    // HTTP knows no types, so it guards no unknown fields.
+    const isForHttp = (_: unknown, i: number) => http[i]!.ending !== 'impossible' && expected[i]!.ending !== 'refused';
+    expect.soft(http.filter(isForHttp), 'HTTP').toEqual(expected.filter(isForHttp));
+    expect(
+      expected.filter(({ ending, stored }) => stored.length === 0 || (program === 'newer' && ending === 'refused')),
+    ).toEqual([]);
+  },
+);
