@@ -1,22 +1,26 @@
 # A record that is moved in two transactions loses its unknown fields
 
-Reports: K7. Harm: lost data. State: open.
-
-**For users.** A program that lacks some of a record's fields loses them if it deletes the record in one transaction and puts a rebuilt copy in another, so move a record in one.
+Reports: K7. Harm: lost data. State: partly fixed.
 
 **Found by** a review of [the rule for built records](../never-guessing.md).
 
-**How it showed.** An older program deletes a container. A later transaction, perhaps of another process, builds it from a request and puts it elsewhere. Nothing throws, and its hazard class is gone.
+**For users.** A program loses the fields that it does not know if it deletes a record, and a later transaction rebuilds that from a request or other outside values.
 
-**Cause.** These are exactly the calls for a container that leaves and comes back with other cargo. That one must not get its old hazard class. So no rule can keep the field, and a rule that throws must throw in both cases: either at the put or at the delete.
+**How it showed.** An older program deletes a container. A later transaction, perhaps of another process, builds it anew and puts it elsewhere. Nothing throws, and its hazard class is gone.
 
-**What was tried.** Both were built roughly, and run against the tests of unknown fields.
+**Cause.** The second transaction never meets the original.
+
+**Fix.** The put is refused wherever the process has evidence that the record is a copy. In Java that is a string or another object which it shares with a record that was read. With an `@Identity` only the identity was traced, and now any field is, if the identities are equal. TypeScript checked nothing, and now [goes by the values of its earlier reads](a-typescript-copy-lacks-unknown-fields.md).
+
+**What is left.** A put of which nothing ties the values to the original: they come from another process, or in Java through text. The delete is then exactly that of a container which leaves, and the put that of one which comes back with other cargo, and must not get its old hazard class. So no rule can keep the field, and a rule that throws must also throw at that plain delete or at that plain put. The promise that a write which could lose a field throws, and the promises that `delete` works on any object and that older programs go on working, cannot all hold here.
+
+**What we tried first.** Both ways of throwing were built.
 
 | Attempt | Result |
 |---|---|
 | Throw at the put. A process remembers the identities of the records with unknown fields that it has removed | It caught a move within one process, and missed one across two. It also refused a container that returns, and 7 existing tests failed. To see other processes' deletes, the cluster would have to keep every deleted identity for ever, across all groups. A put that comes before its delete, or a record without an identity, would still pass |
-| Throw at the delete of a record with unknown fields | It stopped the loss, and 6 existing tests failed. A finer rule could spare a transaction that stores a copy. But an older program could never delete a newer record, or take a newer job from a queue. That breaks the promises that old and new programs run side by side, and that `delete` works on any object |
+| Throw when a transaction removes unknown fields and stores them nowhere, unless it calls a new method to discard them. This was built in both clients, for deletes, takes, puts of another record and nested records | It stopped the loss in Java's tests, also across processes. But every older consumer threw at the first job with a new field, and so did a program that takes a record and later puts that very record, which loses nothing. Seven of 138 tests of objects failed, and 26% of TypeScript's random edits that build nothing were refused. A program's own tests, having one version, would never show that it needs the call. It was taken out |
 
-So the loss can be prevented only by forbidding plain deletes during a rolling release. That would stop every older consumer of a queue, and was judged worse than the bug.
+**Cost.** A weak reference for each traced field of a record that is read with unknown fields.
 
-**Test.** `UnknownFieldsTest.aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` is expected to fail.
+**Test.** In `UnknownFieldsTest`, `aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal` passes, and `aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` is expected to fail. "A box that one run has taken cannot be rebuilt by the next" is in `edits.test.ts`.

@@ -22,7 +22,7 @@ final class Traces {
     /** Beyond this, every record of the family is suspect. */
     private static final int MAX_IDENTITIES = 100_000;
 
-    private static final WeakIdentityMap<Traces> BY_VALUE = new WeakIdentityMap<>();
+    private static final WeakIdentityMap<Trace> BY_VALUE = new WeakIdentityMap<>();
 
     private static final ByClass<Traces> BY_FAMILY = new ByClass<>() {
         @Override
@@ -33,6 +33,11 @@ final class Traces {
 
     private final Set<ByteBuffer> identities = ConcurrentHashMap.newKeySet();
     private volatile boolean suspectsAll;
+
+    /** @param identity if the value is no part of the original's identity, the one that a copy must have as well */
+    private record Trace(Traces family, @Nullable ByteBuffer identity) {}
+
+    private final Trace ofAnyCopy = new Trace(this, null);
 
     private Traces() {}
 
@@ -46,7 +51,7 @@ final class Traces {
         for (Object field : values) {
             Object value = contentOf(field);
             if (value != null && isOwnInstance(value)) {
-                BY_VALUE.put(value, this, false);
+                BY_VALUE.put(value, ofAnyCopy, false);
                 traced = true;
             }
         }
@@ -60,13 +65,30 @@ final class Traces {
         }
     }
 
+    /** Notes an original's other values. Another thing may well share those, so they give away only a record of the same identity. */
+    void rememberOthers(List<@Nullable Object> values, ByteBuffer identity) {
+        var trace = new Trace(this, identity);
+        for (Object field : values) {
+            Object value = contentOf(field);
+            if (value != null && isOwnInstance(value)) {
+                BY_VALUE.put(value, trace, false);
+            }
+        }
+    }
+
+    boolean hasOthersOf(ByteBuffer identity, List<@Nullable Object> values) {
+        return anyHas(new Trace(this, identity), values);
+    }
+
     /** Returns whether a built record may be a copy of an original, given the same of it. */
     boolean suspects(List<@Nullable Object> values, @Nullable ByteBuffer identity) {
-        return suspectsAll
-                || (identity != null && identities.contains(identity))
-                || values.stream()
-                        .map(Traces::contentOf)
-                        .anyMatch(value -> value != null && equals(BY_VALUE.get(value)));
+        return suspectsAll || (identity != null && identities.contains(identity)) || anyHas(ofAnyCopy, values);
+    }
+
+    private static boolean anyHas(Trace trace, List<@Nullable Object> values) {
+        return values.stream()
+                .map(Traces::contentOf)
+                .anyMatch(value -> value != null && trace.equals(BY_VALUE.get(value)));
     }
 
     /** Java shares some instances of the other types, such as small numbers and the epoch. */

@@ -158,6 +158,23 @@ class UnknownFieldsTest extends TwoProcesses {
     }
 
     @Test
+    void aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal() throws Exception {
+        record Job(String id, String crane, int priority) {}
+        record KnownJob(@Identity String id, String crane) {}
+        us.run(tx -> yard.queue("jobs", Job.class).append(tx, new Job("J1", "north", 9)));
+        KnownJob taken = us.transact(yard.queue("jobs", KnownJob.class)::take);
+        SharedMap<String, KnownJob> running = yard.map("running", KnownJob.class);
+
+        assertRefused(tx -> running.put(tx, "a", new KnownJob(taken.id(), "south")));
+        assertRefused(tx -> running.put(tx, "a", new KnownJob("J1", taken.crane())));
+        us.run(tx -> running.put(tx, "a", taken));
+        us.run(tx -> running.put(tx, "b", new KnownJob("J2", taken.crane())));
+
+        assertThat(yard.map("running", Job.class).values(us.snapshot()))
+                .containsExactly(new Job("J1", "north", 9), new Job("J2", "north", 0));
+    }
+
+    @Test
     @ExpectedToFail(
             value = "journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md",
             withExceptions = AssertionError.class)
@@ -166,7 +183,7 @@ class UnknownFieldsTest extends TwoProcesses {
             us.run(tx -> known(yard).delete(tx, "a"));
             them.run(tx -> known(yard).put(tx, "c", new KnownBox("X", 5)));
         } catch (MappingException refusal) {
-            assertThat(refusal).hasMessageContaining("hazard");
+            assertThat(refusal).hasMessageContaining("hazmat");
         }
 
         assertThat(us.<List<NewBox>>transact(newer(yard)::values)).doesNotContain(new NewBox("X", 5, null));
