@@ -1,6 +1,6 @@
 # Pending writes are taken back though they commit, so typed text is garbled
 
-Reports: 51. Harm: wrong answer. State: partly fixed.
+Reports: 51. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of public reports.
 
@@ -10,10 +10,8 @@ Reports: 51. Harm: wrong answer. State: partly fixed.
 
 **Fix.** [The pending view](../pending-view.md) learns of an arrival from the commit's id in a frame, or from the time in its outcome. An add that would overflow no longer shows either.
 
-**Cost.** After a catch-up, live queries stay on the snapshot before it until the outcomes of the calls under way have come, or the view has moved on by a second.
+After a catch-up, which names no ids, live queries stay on the snapshot before it until the outcomes of the attempts under way have come. The first fix gave that up after a second, or once the open shares or ranges changed, and guessed from the data again. Now it never guesses. What is opened meanwhile is in doubt to live queries.
 
-**What is left.** After that second, or once the open shares or ranges change, the view must guess. It hides a pending write whose key the catch-up has changed, though that may have been another's commit. Waiting on would freeze the page, and an exact answer needs catch-ups that name their commits.
+**Cost.** A page's live queries can stand still for as long as an optimistic call lacks its outcome after a catch-up, which is at most that call's deadline. `useSnapshotAge` shows it. A run that is unsent, in doubt or on an unavailable share holds nothing back.
 
-**Test.** The seeded test in `pending-orders.test.ts` interleaves calls, entries, catch-ups and outcomes. "A pending write stays though its outcome comes over a second after another's catch-up" is expected to fail.
-
-**For users.** After a catch-up, a pending TypeScript write can vanish until its outcome comes, if that takes over a second or the open shares or ranges change.
+**Test.** The seeded test in `pending-orders.test.ts` interleaves calls, entries, catch-ups and outcomes, seconds apart. The tests after it cover a late outcome, a doubt and an open.

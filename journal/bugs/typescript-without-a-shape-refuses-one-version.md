@@ -14,4 +14,6 @@ Reports: K33. Harm: broken promise. State: open.
 
 No rule that refuses less is safe. That the process has once written a field does not show that it knows it, since a spread writes unknown fields too. That a built object has a field which the removed one lacks does not show another type, since an old program may add one.
 
+Nor can the library watch which fields a program uses. A spread calls every getter, a proxy cannot be cloned, and the log's program above never touches `hazard` though it knows it. A mark on the data of who wrote a field does not help either: nothing at run time tells one build of a program from the next, and a field that Java wrote may be known or not. So this bug and the rest of [the one about copies](a-typescript-copy-lacks-unknown-fields.md) are two sides of one line, and moving it trades a refusal for a loss.
+
 **Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program. "A program of one version can log the number of a box that it has read" is expected to fail.

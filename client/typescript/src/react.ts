@@ -183,12 +183,12 @@ export function useConnectionState(hawser: Hawser): ConnectionState {
   return useSyncExternalStore(subscribe, read, read);
 }
 
-/** Returns the age of the newest snapshot in milliseconds, and renders again at the given interval. */
+/** Returns the age of the snapshot that live queries show, in milliseconds, and renders again at the given interval. */
 export function useSnapshotAge(hawser: Hawser, intervalMs = 250): number {
   const [, setTicks] = useState(0);
   useEffect(() => {
     const timer = setInterval(() => setTicks((ticks) => ticks + 1), intervalMs);
     return () => clearInterval(timer);
   }, [intervalMs]);
-  return hawser.snapshot().ageMs;
+  return hawser.queries.latest().ageMs;
 }

@@ -279,11 +279,59 @@ describe('without a shape', () => {
   });
 
   // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
-  test.fails('so is a copy of what an earlier snapshot has shown', () => {
+  test('so is a copy of what an earlier snapshot has shown', () => {
     const { local, boxes, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
     const { number } = stored().a as { number: string };
 
     expect(() => local.run((tx) => boxes.put(tx, 'c', { number, kg: 2 }))).toThrow("'hazard'");
+  });
+
+  test('among many boxes, a copy is known by its number, and a new box may share its state and weight', () => {
+    const box = (i: number) => ({ number: `N${i}`, kg: i, state: `state ${i % 3}` });
+    const { local, boxes, stored } = storing(
+      Object.fromEntries(Array.from({ length: 20 }, (_, i) => [i, explosive(box(i))])),
+    );
+    stored();
+
+    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N7', kg: 99, state: 'new' }))).toThrow('boxes/7');
+    expect(() => local.run((tx) => boxes.put(tx, 'c', { ...box(7), number: 'N99' }))).not.toThrow();
+    expect(() => local.run((tx) => local.share.queue('jobs').append(tx, { number: 'N7', crane: 1 }))).not.toThrow();
+  });
+
+  test('only the latest 2 MB of reads are kept', () => {
+    const box = (i: number) => [`${100 + i}`, explosive({ number: `N${i}`, photo: new Uint8Array(100_000) })];
+    const { local, boxes, stored } = storing(Object.fromEntries(Array.from({ length: 30 }, (_, i) => box(i))));
+    stored();
+
+    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N29' }))).toThrow("'hazard'");
+    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N0' }))).not.toThrow();
+  });
+
+  test('an earlier read does not count against a box that has since moved and lost the field by name', () => {
+    const { local, boxes, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    stored();
+    local.run((tx) => (boxes.moveTo(tx, 'a', boxes, 'b'), boxes.update(tx, 'b', { set: { hazard: null } })));
+
+    local.run((tx) => boxes.put(tx, 'b', { number: 'A', kg: 2 }));
+
+    expect(stored()).toEqual({ b: { number: 'A', kg: 2 } });
+  });
+
+  // See journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md.
+  test('a box that one run has taken cannot be rebuilt by the next', () => {
+    const { local, boxes } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    let taken = { number: '' };
+    local.run((tx) => ((taken = boxes.get(tx, 'a') as typeof taken), boxes.delete(tx, 'a')));
+
+    expect(() => local.run((tx) => local.share.map('ship').put(tx, 'c', { number: taken.number }))).toThrow("'hazard'");
+  });
+
+  // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
+  test.fails('a copy of an earlier read is refused though it gains a field in another collection', () => {
+    const { local, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    const { number } = stored().a as { number: string };
+
+    expect(() => local.run((tx) => local.share.map('plan').put(tx, 'c', { number, at: 5 }))).toThrow("'hazard'");
   });
 
   test('a copy that passes for a new record takes no field from any other, and its original keeps all', () => {
@@ -515,6 +563,16 @@ describe('with a shape', () => {
 
     expect(stored().a).toEqual({ fee: 3 });
     expect(() => local.run((tx) => calls.put(tx, 'c', { fee: calls.require(tx, 'b').fee }))).toThrow("'hazard'");
+  });
+
+  // See journal/bugs/a-typescript-copy-lacks-unknown-fields.md.
+  test('a copy of an earlier read may lack the fields of the shape, but no others', () => {
+    const { local, calls } = calling({ a: { fee: 1, note: 'late' }, b: explosive({ fee: 2 }) });
+    const [a, b] = calls.values(local.snapshot);
+
+    expect(() => local.run((tx) => calls.put(tx, 'c', { fee: a!.fee }))).not.toThrow();
+    expect(() => local.run((tx) => calls.put(tx, 'd', { fee: b!.fee }))).toThrow("'hazard'");
+    expect(() => local.run((tx) => calls.put(tx, 'd', { ...b!, note: 'copied' }))).not.toThrow();
   });
 
   test('a widened number is read as a number, and stays a decimal with its scale', () => {

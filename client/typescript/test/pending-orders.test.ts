@@ -1,8 +1,8 @@
-import { expect, test } from 'vitest';
-import type { Transaction } from '../src/index.js';
+import { expect, test, vi } from 'vitest';
+import { InDoubtError, type Transaction } from '../src/index.js';
 import type { Change } from '../src/kernel/writes.js';
 import { encodeObject } from '../src/values/objects.js';
-import { putSlot, ScriptedGateway, SOME_ID } from './support/scripted-gateway.js';
+import { doubtOf, putSlot, ScriptedGateway, SOME_ID } from './support/scripted-gateway.js';
 
 // Optimistic calls, the frames with their commits, and their outcomes come in any order.
 const FENCED = 7;
@@ -16,7 +16,7 @@ async function booking() {
     (now) => ({ count: lifts.get(now), queued: gate.values(now), note: yard.get(now, 'note'), loaded: ship.keys(now) }),
     (view) => views.push(view!),
   );
-  async function book(name: string) {
+  async function book(name: string, deadlineMs = 10_000) {
     const id = hawser.newTransactionId();
     const body = (tx: Transaction) => {
       lifts.add(tx, 1);
@@ -24,11 +24,11 @@ async function booking() {
       yard.put(tx, 'note', name);
       ship.put(tx, name, name);
     };
-    void hawser.tryTransact(body, { id, optimistic: true });
+    void hawser.tryTransact(body, { id, deadlineMs, optimistic: true });
     await gateway.pulse();
     return id;
   }
-  return { gateway, views, book };
+  return { gateway, hawser, views, book };
 }
 
 const changesOf = (name: string, time: number): Change[][] => [
@@ -58,8 +58,10 @@ test.for(Array.from({ length: 60 }, (_, i) => i + 1))(
         await gateway.endFrame(time);
       });
 
-    for (let time = 101; time < 140 || answers.length + frames.length > 0; time++) {
-      const [name, step, checked] = [`n${time}`, random(time < 140 ? 4 : 2), views.length - 1];
+    // Steps are far apart in the cluster's time, as on a slow link.
+    for (let i = 101; i < 140 || answers.length + frames.length > 0; i++) {
+      const time = i * 1_000_000;
+      const [name, step, checked] = [`n${time}`, random(i < 140 ? 4 : 2), views.length - 1];
       const shown = [...winners];
       if (step < 2) await [answers, frames][step]!.shift()?.();
       else if (step === 2) commit(SOME_ID, name, time);
@@ -90,20 +92,55 @@ test('pending appends queue behind each other', async () => {
   expect(views.at(-1)!.queued).toEqual(['a', 'b']);
 });
 
-test('an outcome that does not come holds the queries back for a second at most, and its commit shows once', async () => {
+test('an outcome that does not come holds the queries back until its call ends, and its commit shows once', async () => {
   const { gateway, views, book } = await booking();
-  await book('a');
+  await book('a', 2_000);
 
   for (const [i, changes] of changesOf('a', 101).entries()) await gateway.netChange(i + 1, ...changes);
   await gateway.netChange(2, putSlot('b', 'b'));
   await gateway.endFrame(102);
   await gateway.endFrame(1_000_103);
+  expect(views.at(-1)).toEqual({ count: 1, queued: ['a'], note: 'a', loaded: ['a'] });
+  await vi.advanceTimersByTimeAsync(2_000);
 
   expect(views.at(-1)).toEqual({ count: 1, queued: ['a'], note: 'a', loaded: ['a', 'b'] });
 });
 
+test('a commit that is in doubt holds no query back', async () => {
+  const { gateway, views, book } = await booking();
+  const id = await book('a');
+
+  await gateway.netChange(1, doubtOf(id, 'other'), { kind: 'add', key: 'lifts\x07', delta: 5n });
+  await gateway.endFrame(102);
+
+  expect(views.at(-1)).toEqual({ count: 6, queued: ['a'], note: 'a', loaded: ['a'] });
+});
+
+test('a pending write stays while a share is opened, which shows once the outcome has come', async () => {
+  const { gateway, hawser, views, book } = await booking();
+  const id = await book('a');
+  const opening = hawser.open('quay');
+  await gateway.opened(2, 3);
+  await gateway.freshCopy(3, putSlot('q', 'b'));
+  await gateway.netChange(1, putSlot('note', 'b'));
+  await gateway.endFrame(102);
+  const [quay, shown] = [(await opening).map('slots'), [] as unknown[]];
+  hawser.liveQuery(
+    (now) => quay.get(now, 'q'),
+    (box) => shown.push(box),
+    (obstacle) => shown.push(obstacle),
+  );
+  await gateway.pulse();
+  expect(shown).toEqual([expect.any(InDoubtError)]);
+
+  await gateway.commit(id, 103);
+
+  expect(shown.at(-1)).toBe('b');
+  expect(views.slice(1).filter(({ note }) => note !== 'a')).toEqual([]);
+});
+
 // journal/bugs/pending-writes-vanish-though-they-commit.md
-test.fails("a pending write stays though its outcome comes over a second after another's catch-up", async () => {
+test("a pending write stays though its outcome comes over a second after another's catch-up", async () => {
   const { gateway, views, book } = await booking();
   await book('a');
 

@@ -78,6 +78,25 @@ test('an optimistic transaction does not make the share seem whole to a live que
   await commit;
 });
 
+// journal/bugs/pending-writes-vanish-though-they-commit.md
+test('in a view that waits for an outcome, a range that has been opened since is in doubt', async () => {
+  const { slots } = await yard('ranges/rewound');
+  const page = await cluster.connect();
+  await page.open(slots.share, rows(10, 20));
+  const before = page.snapshot();
+  await page.transact((tx) => slots.put(tx, 10, 'new'));
+  await page.open(slots.share, rows(20, 30));
+
+  const copy = page.snapshot().copyOf(slots.share).rewoundTo(before.copyOf(slots.share));
+  const view = page.snapshot().withCopies(new Map([[slots.share, copy]]), before);
+
+  expect([slots.get(view, 10), slots.isPending(view, 10)]).toEqual([slots.get(before, 10), false]);
+  expect([20, 30].map((key) => resultOrError(() => slots.get(view, key)))).toEqual([
+    'InDoubtError',
+    'RangeNotOpenError',
+  ]);
+});
+
 test('whatever reaches outside it throws', async () => {
   const { slots } = await yard('ranges/outside');
   const page = await cluster.connect();

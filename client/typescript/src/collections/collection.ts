@@ -87,7 +87,10 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected decode<V>({ key, object }: Entry): V {
-    return decodeAt(this.share, key, object, this.layout);
+    const { share, name: collection, layout } = this;
+    const value = decodeAt<V>(share, key, object, layout);
+    if (typeof value === 'object') this.identity.earlierReads?.note({ share, collection, key, layout }, object);
+    return value;
   }
 
   /** Decodes a value that is handed to the program, which may build another from it. */
@@ -165,7 +168,8 @@ export abstract class SharedCollection extends Handle {
   }
 
   #siteOf(context: ReadContext, key: Key): Site {
-    return { reader: this.reader(context), collection: this.name, layout: this.layout, key };
+    const { earlierReads } = this.identity;
+    return { reader: this.reader(context), collection: this.name, layout: this.layout, key, earlierReads };
   }
 
   protected updateObject<V, R extends keyof V>(

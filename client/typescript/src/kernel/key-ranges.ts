@@ -43,6 +43,11 @@ export class KeyRanges {
       .filter((part) => part.from < part.to);
   }
 
+  /** Returns the parts of these that the others lack. */
+  without({ list }: KeyRanges): KeyRange[] {
+    return ['', ...list.map(({ to }) => to)].flatMap((from, i) => this.within({ from, to: list[i]?.from ?? '\xff' }));
+  }
+
   /** Returns the lowest key of the span that is not among these, if there is one. */
   firstOutside(span: Span): Key | undefined {
     const first = typeof span === 'string' ? span : span.from;

@@ -1,6 +1,7 @@
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
 import { allOf, type Selection } from '../kernel/selection.js';
+import type { EarlierReads } from '../transaction/earlier-reads.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
 import { PartialCopy } from './partial-copy.js';
@@ -31,7 +32,10 @@ export class Fetcher {
   mayNameKeys = false;
   readonly #places = new Map<string, Place>();
 
-  constructor(private readonly requests: Requests) {}
+  constructor(
+    private readonly requests: Requests,
+    private readonly earlierReads: EarlierReads,
+  ) {}
 
   /** Finds the share that has the name now. */
   async find(name: string, timeoutMs: number): Promise<ShareIdentity> {
@@ -39,7 +43,7 @@ export class Fetcher {
       { kind: 'fetch', share: name, time: 0, latest: true, selection: NOTHING },
       timeoutMs,
     );
-    const share = new ShareIdentity(name, found.generation, true);
+    const share = new ShareIdentity(name, found.generation, true, this.earlierReads);
     this.#note(share, found);
     return share;
   }

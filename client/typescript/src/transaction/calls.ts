@@ -68,6 +68,7 @@ export interface LongRunning {
 /** Hears of a call's steps as they happen, and so before any listener of the application runs. */
 export interface CallObserver {
   onRun(draft: Draft): void;
+  onSent(): void;
   /** Is told the final answer to the last run's attempt. */
   onAnswer(answer: Answer): void;
 }
@@ -108,7 +109,7 @@ export class Calls {
     /** Closes a share that has been deleted, without waiting for the gateway's notice. */
     readonly dropDeleted: (share: number) => void,
   ) {
-    this.fetcher = new Fetcher(requests);
+    this.fetcher = new Fetcher(requests, views.earlierReads);
   }
 
   async run<T>(

@@ -4,11 +4,14 @@ import { signatureOf } from '../values/shape.js';
 import { type Position, Tag, TYPE_FIELD } from '../values/values.js';
 import type { Site } from './edits.js';
 
-interface RecordAt {
-  readonly site: Site;
+/** A record at some depth of an object. */
+export interface RecordIn<Where = Pick<Site, 'collection'>> {
+  readonly site: Where;
   readonly at: Position;
   readonly fields: Fields;
 }
+
+type RecordAt = RecordIn<Site>;
 
 /** A stored record, at any depth, that a run has read, replaced or deleted. */
 export interface MetRecord extends RecordAt {
@@ -46,7 +49,7 @@ export function findLoss(met: readonly MetRecord[], written: readonly WrittenRec
     sortOfMet,
   )) {
     const from = originals[0]!;
-    const atRisk = [...from.fields.keys()].filter((name) => !from.at.layout?.fields?.has(name));
+    const atRisk = fieldsAtRisk(from);
     for (const copies of built) {
       const to = copies[0]!;
       const names = atRisk.filter((name) => lacks(to, from, name));
@@ -55,6 +58,33 @@ export function findLoss(met: readonly MetRecord[], written: readonly WrittenRec
       const loss = lossWithoutShape(originals, copies, names, (places ??= new Places(met, written)));
       if (loss) return loss;
     }
+  }
+  return undefined;
+}
+
+const fieldsAtRisk = ({ fields, at }: RecordIn): Key[] =>
+  [...fields.keys()].filter((name) => !at.layout?.fields?.has(name));
+
+/**
+ * Finds a field that a built record lacks of the original which it most resembles. The originals were read before the run, so unlike records
+ * of other collections do not count: a page often makes a job or a line in a log of what it shows.
+ *
+ * @param rivals other records that it may have been made of, and whose fields are guarded by `findLoss`
+ */
+export function findEarlierLoss<Original extends RecordIn>(
+  built: WrittenRecord,
+  originals: readonly Original[],
+  rivals: readonly RecordIn[],
+): { from: Original; name: Key } | undefined {
+  const likeness = ({ fields }: RecordIn) =>
+    [...built.fields].filter(([name, value]) => sameBytes(value, fields.get(name))).length;
+  const lostOf = (from: RecordIn) => fieldsAtRisk(from).find((name) => lacks(built, from, name));
+  const whole = [...rivals, ...originals].filter((from) => lostOf(from) === undefined);
+  for (const from of originals) {
+    const name = lostOf(from);
+    const isOfOneType = mayBeOfOneType(from, built) && ((from.at.layout && built.at.layout) || areAlike(from, built));
+    if (name !== undefined && isOfOneType && whole.every((other) => likeness(other) < likeness(from)))
+      return { from, name };
   }
   return undefined;
 }
@@ -71,7 +101,7 @@ function lossWithoutShape(
   places: Places,
 ): Loss | undefined {
   const [first, sample] = [originals[0]!, built[0]!];
-  const isAlike = isInSamePlace(first, sample) || [...sample.fields.keys()].every((name) => first.fields.has(name));
+  const isAlike = areAlike(first, sample);
   // These are the values that would give a copy away, each with a record that has it.
   const telling = new Map<string, Omit<Loss, 'to'>>();
   for (const from of originals) {
@@ -115,13 +145,13 @@ const sortOfMet = (record: MetRecord) => [
   [...record.fields.keys()].filter((name) => record.fields.get(name)![0] === Tag.null),
 ];
 
-function lacks(built: WrittenRecord, met: MetRecord, name: Key): boolean {
+function lacks(built: WrittenRecord, met: RecordIn, name: Key): boolean {
   if (built.at.layout?.fields?.has(name)) return false;
   return !built.names.has(name) || (met.fields.get(name)![0] === Tag.null && built.omittedNulls.includes(name));
 }
 
 /** Says no only for records that cannot be two versions of one thing. */
-function mayBeOfOneType(met: MetRecord, built: WrittenRecord): boolean {
+function mayBeOfOneType(met: RecordIn, built: WrittenRecord): boolean {
   const [metChoice, builtChoice] = [met.fields.get(TYPE_FIELD), built.fields.get(TYPE_FIELD)];
   if (metChoice && builtChoice && !sameBytes(metChoice, builtChoice)) return false;
   if (isInSamePlace(met, built)) return true;
@@ -132,10 +162,13 @@ function mayBeOfOneType(met: MetRecord, built: WrittenRecord): boolean {
   return shared > 0 && (shared === built.fields.size || !isNested);
 }
 
-const isInSamePlace = (a: RecordAt, b: RecordAt): boolean =>
+const areAlike = (original: RecordIn, built: RecordIn): boolean =>
+  isInSamePlace(original, built) || [...built.fields.keys()].every((name) => original.fields.has(name));
+
+const isInSamePlace = (a: RecordIn, b: RecordIn): boolean =>
   a.site.collection === b.site.collection && a.at.path === b.at.path;
 
-const holdsPlaceOf = (outer: RecordAt, inner: RecordAt): boolean =>
+const holdsPlaceOf = (outer: RecordIn, inner: RecordIn): boolean =>
   [...outer.fields.keys()].some((name) => `${inner.at.path}/`.startsWith(`${outer.at.path}/${name}/`));
 
 /** Compares what a run's writes remove with what they leave in the same places. */
@@ -204,7 +237,7 @@ class Places {
 const placeOf = ({ site, at }: RecordAt): string => `${site.reader.base.id}/${site.key}${at.path}`;
 
 /** Names a field with its value. The separator is no byte, so no name holds it. */
-const valueOf = ({ fields }: RecordAt, name: Key): string => `${name}\u0100${keyOfBytes(fields.get(name)!)}`;
+export const valueOf = ({ fields }: RecordIn, name: Key): string => `${name}\u0100${keyOfBytes(fields.get(name)!)}`;
 const valuesOf = (record: RecordAt): string[] => Array.from(record.fields.keys(), (name) => valueOf(record, name));
 const contentOf = (record: RecordAt): string => JSON.stringify(valuesOf(record).sort());
 

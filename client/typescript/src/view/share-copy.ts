@@ -3,7 +3,7 @@ import { InDoubtError, RangeNotOpenError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { readFields } from '../kernel/fields.js';
 import { KeyRanges } from '../kernel/key-ranges.js';
-import { contains, firstInBoth, type Key, type KeyRange, type Span } from '../kernel/keys.js';
+import { contains, firstInBoth, type Key, type KeyRange, type Span, withPrefix } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { diff, type Entry, get, scan, scanBackwards, type Tree } from '../kernel/tree.js';
 import type { Write } from '../kernel/writes.js';
@@ -82,9 +82,12 @@ export class ShareCopy extends ShareReader {
     readonly identity: ShareIdentity,
     readonly tree: Tree,
     readonly ranges = KeyRanges.ALL,
+    /** The parts of the ranges that were opened only after its time. They count as in doubt. */
+    readonly unknown: readonly KeyRange[] = [],
   ) {
     super();
-    this.doubts = scan(tree, DOUBT_KEYS).map((entry) => readDoubt(entry, ranges));
+    const stored = scan(tree, DOUBT_KEYS).map((entry) => readDoubt(entry, ranges));
+    this.doubts = unknown.length === 0 ? stored : [...stored, { key: '', id: '', spans: unknown, otherShares: [] }];
   }
 
   get name(): string {
@@ -97,6 +100,14 @@ export class ShareCopy extends ShareReader {
 
   emptied(): ShareCopy {
     return new ShareCopy(this.id, this.identity, undefined, this.ranges);
+  }
+
+  /** Returns its ranges as they were when the share had another copy, or none. */
+  rewoundTo(earlier: ShareCopy | undefined): ShareCopy {
+    if (earlier?.id !== this.id) return new ShareCopy(this.id, this.identity, undefined, this.ranges, this.ranges.list);
+    if (earlier.ranges === this.ranges) return earlier;
+    const known = new KeyRanges([...earlier.ranges.list, withPrefix(PENDING_MARK)]);
+    return new ShareCopy(this.id, this.identity, earlier.tree, this.ranges, this.ranges.without(known));
   }
 
   firstInDoubt(span: Span): Key | undefined {

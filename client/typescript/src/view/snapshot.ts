@@ -93,9 +93,9 @@ export class Snapshot extends Handle implements ReadContext {
     return this.#emptied;
   }
 
-  /** @internal */
-  withCopies(copies: ReadonlyMap<string, ShareCopy>): Snapshot {
-    return new Snapshot(this.time, copies, this.freshAt, this.#unavailable);
+  /** @internal Takes other copies of its shares, which were made from those of this or an earlier snapshot. */
+  withCopies(copies: ReadonlyMap<string, ShareCopy>, { time, freshAt }: Snapshot): Snapshot {
+    return new Snapshot(time, copies, freshAt, this.#unavailable);
   }
 
   /** @internal */

@@ -4,6 +4,7 @@ import { isReserved } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import type { Tree } from '../kernel/tree.js';
 import { applyChange, readChange } from '../kernel/writes.js';
+import { EarlierReads } from '../transaction/earlier-reads.js';
 import { readId, type TransactionId } from '../wire/id.js';
 import type { ResumePoint } from '../wire/resume-point.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -23,7 +24,7 @@ export interface Frame {
   readonly view: number;
   readonly commits: readonly [TransactionId, share: number][];
   /** The shares that have changed by commits which it does not name. */
-  readonly catchUps: ReadonlyMap<number, [before: Tree, after: Tree]>;
+  readonly catchUps: ReadonlySet<number>;
 }
 
 function changesIn(input: Reader, ranges: KeyRanges) {
@@ -45,6 +46,7 @@ export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
   readonly downloads = new Downloads();
+  readonly earlierReads = new EarlierReads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
   /** Whether transactions on shares that are not open need the view to move on, though no open share is in reach. */
@@ -56,7 +58,7 @@ export class Views {
 
   readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree; ranges: KeyRanges }>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
-  readonly #stagedCatchUps = new Map<number, [before: Tree, after: Tree]>();
+  readonly #stagedCatchUps = new Set<number>();
   readonly #received = new Map<number, ShareCopy>();
   /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
   readonly #unavailable = new Map<number, ShareAside>();
@@ -110,7 +112,11 @@ export class Views {
 
   /** Expects a copy of the share in the next frame. */
   join(id: number, name: string, generation: number, ranges = KeyRanges.ALL): void {
-    this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined, ranges });
+    this.#staged.set(id, {
+      identity: new ShareIdentity(name, generation, false, this.earlierReads),
+      tree: undefined,
+      ranges,
+    });
   }
 
   /** Expects a copy of other ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */
@@ -176,7 +182,7 @@ export class Views {
     const before = content === 'resumedCopy' ? this.downloads.treeOf(share, held.ranges) : held.tree;
     const tree = changes.reduce(applyChange, content === 'freshCopy' ? undefined : before);
     this.#staged.set(share, { identity: held.identity, tree, ranges: held.ranges });
-    if (content !== 'entries') this.#stagedCatchUps.set(share, [this.#received.get(share)?.tree, tree]);
+    if (content !== 'entries') this.#stagedCatchUps.add(share);
   }
 
   /** Keeps what is staged of a share, and returns its name, or nothing if the frames are no longer followed for it. */

@@ -22,7 +22,7 @@ export class LiveQueries {
   /** The snapshot of which the sleepers' results are known to be true. */
   #seen: Snapshot | undefined;
 
-  constructor(private readonly latest: () => Snapshot) {}
+  constructor(readonly latest: () => Snapshot) {}
 
   /** Calls the listener whenever the query's result may have changed. */
   add(query: Query, listener: () => void): Unsubscribe {

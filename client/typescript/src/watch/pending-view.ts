@@ -1,32 +1,32 @@
 import { withOrderAfter } from '../collections/list.js';
 import { countIn, matches } from '../kernel/fields.js';
-import { type Key, type KeyRange, rangeOf, withPrefix } from '../kernel/keys.js';
-import { diff, get, put } from '../kernel/tree.js';
+import type { Key } from '../kernel/keys.js';
+import { get, put } from '../kernel/tree.js';
 import { MAX_I64, MIN_I64 } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
 import type { Outcome } from '../outcomes.js';
 import type { CallObserver } from '../transaction/calls.js';
 import type { Draft } from '../transaction/draft.js';
 import { ShareWriter } from '../transaction/share-writer.js';
-import { TUNING } from '../tuning.js';
 import { PENDING_MARK, ShareCopy } from '../view/share-copy.js';
 import type { Snapshot } from '../view/snapshot.js';
 import type { Frame, Views } from '../view/views.js';
 import type { Guard } from '../wire/attempt.js';
+
+type Copies = Snapshot['copies'];
 
 /** The latest run of an optimistic call. */
 interface Run {
   readonly draft: Draft;
   /** Snapshots of this time and later hold its commit. */
   arrivedBy: number;
-  /** Whether its attempt has been answered, or a frame has named its id. */
-  isDecided: boolean;
+  /** Whether its attempt has been sent, and neither an answer nor a frame has told what became of that. */
+  isUndecided: boolean;
   /** Set once a catch-up, which names no ids, may have brought its commit. */
   catchUp?: {
     readonly time: number;
-    /** The last snapshot that surely lacks the commit, for as long as the view can rest on that. */
+    /** The last snapshot that surely lacks the commit. A run that has ceased to show needs none. */
     before: Snapshot | undefined;
-    hasChangedItsKeys: boolean;
   };
 }
 
@@ -35,12 +35,12 @@ interface Run {
  * hold there, and only until the snapshot has its commit. So the view is always one that those transactions could have left behind.
  *
  * A commit can come ahead of its outcome, and is then known by its id. After a catch-up only the outcome tells whether it has come, so
- * the view stays on the snapshot from before until then.
+ * the view stays on the snapshot from before until then. What is opened meanwhile is in doubt there.
  */
 export class PendingView {
   /** In the order in which they ran, which is that of their attempts. */
   readonly #runs = new Set<Run>();
-  #built: { copies: Snapshot['copies']; on: Snapshot['copies'] } | undefined;
+  #built: { copies: Copies; on: Copies; latest: Snapshot } | undefined;
 
   constructor(
     private readonly views: Views,
@@ -50,15 +50,18 @@ export class PendingView {
   }
 
   get latest(): Snapshot {
-    const base = this.#base();
+    const [base, { latest }] = [this.#base(), this.views];
     for (const run of this.#runs) if (run.arrivedBy <= base.time) this.#remove(run);
     if (this.#runs.size === 0) return base;
-    if (this.#built?.on !== base.copies) {
-      const copies = new Map(base.copies);
+    if (this.#built?.on !== base.copies || !haveSameKeysOpen(this.#built.latest, latest)) {
+      const copies = new Map(
+        Array.from(latest.copies, ([name, copy]) => [name, copy.rewoundTo(base.copies.get(name))]),
+      );
       for (const run of this.#runs) if (!mayBeIn(run, base)) tryToShow(run.draft, copies);
-      this.#built = { copies, on: base.copies };
+      this.#built = { copies, on: base.copies, latest };
     }
-    return base.withCopies(this.#built.copies);
+    this.#built.latest = latest;
+    return latest.withCopies(this.#built.copies, base);
   }
 
   /** Shows the writes of the call that the function makes. */
@@ -68,9 +71,10 @@ export class PendingView {
     const outcome = commit({
       onRun: (draft) => {
         forget();
-        this.#runs.add((run = { draft, arrivedBy: Infinity, isDecided: false }));
+        this.#runs.add((run = { draft, arrivedBy: Infinity, isUndecided: false }));
         this.#changed();
       },
+      onSent: () => run && (run.isUndecided = true),
       onAnswer: (answer) => run && this.#decide(run, answer.kind === 'committed' ? answer.time : Infinity),
     });
     outcome.then(() => run?.arrivedBy === Infinity && forget(), forget);
@@ -82,32 +86,31 @@ export class PendingView {
     const ids = new Set(commits.map(([id]) => id));
     for (const run of this.#runs) {
       if (ids.has(run.draft.id)) this.#decide(run, view);
-      for (const { share, writes } of run.isDecided || catchUps.size === 0 ? [] : run.draft.parts()) {
-        const trees = catchUps.get(share);
-        if (!trees || writes.length === 0) continue;
-        run.catchUp ??= { time: view, before: this.views.latest, hasChangedItsKeys: false };
-        run.catchUp.hasChangedItsKeys ||= writes.some((write) => !diff(...trees, keysOf(write)).next().done);
-      }
+      if (!run.isUndecided || run.catchUp || catchUps.size === 0) continue;
+      if (run.draft.parts().some(({ share, writes }) => writes.length > 0 && catchUps.has(share)))
+        run.catchUp = { time: view, before: this.views.latest };
     }
   }
 
   #decide(run: Run, arrivedBy: number): void {
-    run.isDecided = true;
+    run.isUndecided = false;
     run.arrivedBy = Math.min(run.arrivedBy, arrivedBy);
     if (!run.catchUp) return;
     delete run.catchUp;
     this.#changed();
   }
 
-  /** An earlier snapshot serves only while it is fresh, and has the shares and ranges that the page reads now. */
+  /** Returns the latest snapshot of which it is known, for each run that shows, whether it has its commit. */
   #base(): Snapshot {
     const { latest } = this.views;
     let base = latest;
-    for (const { catchUp } of this.#runs) {
+    for (const run of this.#runs) {
+      const { catchUp, draft } = run;
       if (!catchUp?.before) continue;
-      const isStale = latest.time - catchUp.time > 1000 * TUNING.staleViewMs;
-      if (isStale || !haveSameKeysOpen(catchUp.before, latest)) catchUp.before = undefined;
-      else if (catchUp.before.time < base.time) base = catchUp.before;
+      // Neither of these outcomes will come soon, and a lost group must not hold the other shares still.
+      if (latest.time === this.views.receivedTime && latest.isInDoubt(draft.id)) delete run.catchUp;
+      else if (draft.shareWriters.some(({ base }) => !latest.copies.has(base.name))) catchUp.before = undefined;
+      else if (catchUp.before.time <= base.time) base = catchUp.before;
     }
     return base;
   }
@@ -123,15 +126,16 @@ export class PendingView {
   }
 }
 
-const mayBeIn = ({ catchUp }: Run, { time }: Snapshot): boolean =>
-  catchUp !== undefined && catchUp.hasChangedItsKeys && catchUp.time <= time;
+const mayBeIn = ({ catchUp }: Run, base: Snapshot): boolean =>
+  catchUp !== undefined && catchUp.time <= base.time && !catchUp.before;
 
 const haveSameKeysOpen = (a: Snapshot, b: Snapshot): boolean =>
-  a.copies.size === b.copies.size &&
-  [...a.copies].every(([name, { identity, ranges }]) => {
-    const other = b.copies.get(name);
-    return other?.identity === identity && other.ranges === ranges;
-  });
+  a.copies === b.copies ||
+  (a.copies.size === b.copies.size &&
+    [...a.copies].every(([name, { identity, ranges }]) => {
+      const other = b.copies.get(name);
+      return other?.identity === identity && other.ranges === ranges;
+    }));
 
 function tryToShow(draft: Draft, copies: Map<string, ShareCopy>): void {
   if (draft.remoteWriters.length > 0 || draft.parts().every(({ writes }) => writes.length === 0)) return;
@@ -145,8 +149,6 @@ function tryToShow(draft: Draft, copies: Map<string, ShareCopy>): void {
 }
 
 const changesAnOrder = ({ kind }: Write): boolean => kind === 'place' || kind === 'unplace';
-const keysOf = (write: Write): KeyRange =>
-  (write.kind === 'append' || changesAnOrder(write) ? withPrefix : rangeOf)(write.key);
 
 function holds(guard: Guard, copy: ShareCopy): boolean {
   const object = get(copy.tree, guard.key);
@@ -169,5 +171,5 @@ function withWrites(copy: ShareCopy, all: readonly Write[]): ShareCopy | undefin
   const lists = new Set<Key>(writes.filter(changesAnOrder).map(({ key }) => key));
   const ordered = [...lists].reduce((tree, list) => withOrderAfter(tree, list, writer.writesTo(list)), writer.tree);
   const marked = writes.reduce((tree, { key }) => put(tree, PENDING_MARK + key, new Uint8Array()), ordered);
-  return new ShareCopy(copy.id, copy.identity, marked, copy.ranges);
+  return new ShareCopy(copy.id, copy.identity, marked, copy.ranges, copy.unknown);
 }

@@ -20,8 +20,10 @@ export const putSlot = (slot: string, value: string): Change => ({
 });
 export const endDoubt: Change = { kind: 'delete', key: DOUBT_KEY };
 
-export function doubtOn(slot: string, ...otherShares: number[]): Change {
-  const out = writeId(new Writer(), SOME_ID).varint(1).byte(0).key(slotKey(slot)).varint(otherShares.length);
+export const doubtOn = (slot: string, ...otherShares: number[]): Change => doubtOf(SOME_ID, slot, ...otherShares);
+
+export function doubtOf(id: TransactionId, slot: string, ...otherShares: number[]): Change {
+  const out = writeId(new Writer(), id).varint(1).byte(0).key(slotKey(slot)).varint(otherShares.length);
   for (const share of otherShares) out.varint(share);
   const doubt = out.finish();
   return { kind: 'put', key: DOUBT_KEY, object: writeFields(new Map([['doubt', doubt]])) };
