@@ -1,15 +1,15 @@
 # A restart fills the disks with history that was given up
 
-Reports: none. Harm: crash. State: open.
+Reports: none. Harm: crash. State: fixed.
 
 **Found by** the tester of the servers' fixes.
 
-**For users.** If the log since the last checkpoint yields more history than the disks have free, a restart of all stores fills the disks, and the cluster stays down until they are enlarged.
-
-**How it shows.** 15,000 updates of one field of a 100 KB object make 1.5 GB of history, which stores with disks of 600 MB rightly shorten. There is no consumer. After each restart every replica stops with "No space left on device". It is a regression of 7fc6a02b, and 0.4.0 starts and commits.
+**How it showed.** 15,000 updates of one field of a 100 KB object make 1.5 GB of history, which stores with disks of 600 MB rightly shorten. There is no consumer. After each restart every replica stops with "No space left on device". It is a regression of 7fc6a02b, and 0.4.0 starts and commits.
 
 **Cause,** from reading. The replay makes all blocks since the checkpoint again. `LastCopy.spareThrough` is 0 until group 1's leader has told of the consumers, and that leader is still replaying. So nothing may be dropped, and nothing slows the replay.
 
-**Why it is open.** No fix has been tried. Dropping before the consumers are known would lose unread commits, so a store has to save what it has given up, or learn of the consumers another way.
+**Fix.** A store notes on its disk how far it has given up each group's history, and a replay does not make that again. It also notes whether no consumer held anything back, which covers a burst that was logged and never recorded. For that, every store whose disk is smaller than `history.size` asks about the consumers twice a second. We did not go by the store's own replica of group 1, as early in a replay that lacks the consumers that were created later.
 
-**Test.** `FullDisksTest.aReplayKeepsTheHistoryWithinTheDisk` is expected to fail.
+**Cost.** The folder has new, empty files. A store that is 16 MB beyond its room applies nothing for up to a second, until it has made room or has writes refused.
+
+**Test.** `FullDisksTest.aReplayKeepsTheHistoryWithinTheDisk` and `soDoesAReplayOfCommitsThatWereNeverRecorded`.

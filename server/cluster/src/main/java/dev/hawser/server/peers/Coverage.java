@@ -41,6 +41,15 @@ public record Coverage(int group, List<Span> spans, List<Hole> wanted, long repl
         return spans.isEmpty() ? Long.MAX_VALUE : spans.get(spans.size() - 1).startTime;
     }
 
+    /** Returns the sequence number of its last block, or 0. */
+    public long lastBlock() {
+        return spans.isEmpty() ? 0 : spans.get(spans.size() - 1).through;
+    }
+
+    boolean isRecording() {
+        return replayedThrough > 0 && replayedThrough < Long.MAX_VALUE;
+    }
+
     boolean wants(long after, long through) {
         return wanted.stream().anyMatch(hole -> hole.overlaps(after, through));
     }

@@ -24,39 +24,51 @@ public final class GroupCoverage {
     private final List<Coverage> heardHolders;
     private final List<Span> allSpans;
 
-    /** The oldest first, with a gap between each and the next. */
+    /** The oldest first, with a hole between each and the next. */
+    private final List<Span> joined = new ArrayList<>();
+
+    /** The last of those, with a gap between each and the next. */
     private final List<Span> history = new ArrayList<>();
 
     public GroupCoverage(List<Integer> holders, Map<Integer, Coverage> byStore) {
         holderCount = holders.size();
         heardHolders =
                 holders.stream().map(byStore::get).filter(Objects::nonNull).toList();
+        boolean isRecorded = heardHolders.stream().anyMatch(Coverage::isRecording);
         allSpans = byStore.entrySet().stream()
                 .flatMap(store -> store.getValue().spans().stream()
+                        // A store that keeps nothing tells how far the group has come, which may be beyond an earlier
+                        // answer.
+                        .filter(span -> span.after() < span.through()
+                                || store.getValue().isRecording()
+                                || !isRecorded)
                         .filter(span -> holders.contains(store.getKey())
                                 || heardHolders.stream()
                                         .anyMatch(holder -> holder.wants(span.after(), span.through()))))
                 .sorted(Comparator.comparingLong(Span::after))
                 .toList();
-        allSpans.forEach(this::add);
+        allSpans.forEach(this::join);
+        for (Span next : joined) {
+            if (!history.isEmpty() && isGivenUp(/* after= */ last().through(), /* through= */ next.after())) {
+                history.clear();
+            }
+            history.add(next);
+        }
     }
 
-    private void add(Span next) {
-        Span last = history.isEmpty() ? null : last();
+    private void join(Span next) {
+        Span last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
         if (last != null && next.after() <= last.through()) {
-            history.set(
-                    history.size() - 1,
+            joined.set(
+                    joined.size() - 1,
                     new Span(
                             last.after(),
                             Math.max(last.through(), next.through()),
                             Math.min(last.startTime(), next.startTime()),
                             Math.max(last.settled(), next.settled())));
-            return;
+        } else {
+            joined.add(next);
         }
-        if (last != null && isGivenUp(/* after= */ last.through(), /* through= */ next.after())) {
-            history.clear();
-        }
-        history.add(next);
     }
 
     private boolean isGivenUp(long after, long through) {
@@ -105,17 +117,24 @@ public final class GroupCoverage {
 
     /** Tells the same of {@link #wholeAfter}. Any one holder may have what the others lack. */
     public boolean knowsWhereWhole() {
-        return knowsStart()
-                && (history.size() <= 1
-                        || heardHolders.stream()
-                                        .filter(holder -> holder.hasReplayed(last().after()))
-                                        .count()
-                                == holderCount);
+        return knowsStart() && (history.size() <= 1 || haveAllReplayed(last().after()));
     }
 
-    /** Returns a time such that a reader from before it is sure to miss commits. */
+    /**
+     * Returns a time such that a reader from before it is sure to miss commits. A hole counts only if every holder had passed it when it
+     * answered, as all but one may have given it up.
+     */
     public long lostBefore() {
-        return history.isEmpty() || !knowsStart() ? 0 : knowsWhereWhole() ? wholeAfter() : start();
+        return joined.stream()
+                .filter(span -> haveAllReplayed(span.after()))
+                .mapToLong(Span::startTime)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean haveAllReplayed(long sequence) {
+        return heardHolders.size() == holderCount
+                && heardHolders.stream().allMatch(holder -> holder.hasReplayed(sequence));
     }
 
     /** Tells whether a store has yet to fetch some blocks that another has. */

@@ -3,20 +3,28 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.hawser.FeedCommit;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Stores go away and come back while their disks have no room for history. */
+/** Stores go away and come back while their disks have no room for history. The property {@code disks.seeds} searches further. */
 class FullDisksTest extends FeedStory {
     private static final long DISK_BYTES = 60 << 20;
 
@@ -31,17 +39,11 @@ class FullDisksTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-paused-store-makes-full-disks-drop-unread-history.md",
-            withExceptions = AssertionError.class)
     void aConsumerReadsTheLastCopyThoughItsStoreWasAway() {
         readTheLastCopyAfterACutOf(15_000, TIGHT_DISK_BYTES);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/disks-that-fill-in-turn-drop-unread-history.md",
-            withExceptions = AssertionError.class)
     void aConsumerReadsTheLastCopyThoughTheOtherStoresKeepNothing() {
         readTheLastCopyAfterACutOf(0, DISK_BYTES);
     }
@@ -65,19 +67,116 @@ class FullDisksTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-restart-fills-the-disks-with-history.md",
-            withExceptions = AssertionError.class)
-    void aReplayKeepsTheHistoryWithinTheDisk() {
+    void whatTheStoreWithRoomHasMissedIsKeptByTheOthers() {
+        SimulatedClient client = story.connect();
+        FeedReader feed = open(client, "billing");
+        SimulatedServer roomy = story.cluster.server(story.leaderOf("share0").id() % 3 + 1);
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(store == roomy ? Long.MAX_VALUE : DISK_BYTES));
+        story.passMillis(2_000);
+
+        roomy.kill();
+        int confirmed = tryWriting(client, 150, 2_000).size();
+        roomy.start();
+        story.passMillis(10_000);
+
+        assertThat(pages(feed, 3)).hasSize(confirmed).hasSizeGreaterThan(100);
+        write(client, 1, 10);
+    }
+
+    @Test
+    void aConsumerThatHasMissedCommitsHoldsNothingBackThoughAStoreIsAway() {
+        restartWith(new HistorySettings(Micros.ofSeconds(3_600), 400_000));
+        SimulatedClient client = story.connect();
+        open(client, "forgotten");
+        write(client, 10, 50_000);
+        story.passMillis(3_000);
+
+        story.cluster.server(3).kill();
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(DISK_BYTES));
+        story.passMillis(10_000);
+
+        write(client, 1, 10);
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("disks.seeds", 4));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aConsumerMissesNothingWhicheverDisksFillAndWhicheverStoresAreAway(long seed) {
+        var dice = new Dice(seed);
+        story = new Scenario(3, dice.between(3, 4), dice.between(1, 2));
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        List<String> unread = new ArrayList<>();
+        for (int round = 0; round < 6; round++) {
+            for (SimulatedServer store : dice.some(dice.between(1, 3), story.cluster.stores())) {
+                store.disk().setCapacity(dice.pick(List.of(DISK_BYTES, DISK_BYTES, TIGHT_DISK_BYTES, Long.MAX_VALUE)));
+                unread.addAll(tryWriting(client, 3, 100_000));
+                story.passMillis(dice.oneOf(0, 300, 2_000));
+            }
+            List<Runnable> returns = dice.some(dice.oneOf(1, 1, 3), story.cluster.stores()).stream()
+                    .map(store -> sendAway(store, dice))
+                    .toList();
+            unread.addAll(tryWriting(client, returns.size() == 1 ? dice.oneOf(5, 150) : 0, 2_000));
+            story.passMillis(dice.oneOf(1_000, 8_000));
+            returns.forEach(Runnable::run);
+            story.passMillis(8_000);
+
+            if (round == 5 || dice.chance(0.3)) {
+                FeedReader feed = open(client, "billing");
+                assertThat(readAll(feed)).extracting(FeedCommit::label).containsAll(unread);
+                story.await(feed.acknowledgeAsync(feed.position()));
+                story.passMillis(3_000);
+                unread = tryWriting(client, 1, 10);
+                assertThat(unread).as("writes once all is read").hasSize(1);
+            }
+        }
+    }
+
+    /** Returns what brings it back. */
+    private Runnable sendAway(SimulatedServer store, Dice dice) {
+        if (dice.chance(0.3)) {
+            return cutOff(store);
+        }
+        dice.pick(List.<Runnable>of(store::kill, store::cutPower)).run();
+        return store::start;
+    }
+
+    /** Returns the labels of the commits that are confirmed. */
+    private List<String> tryWriting(SimulatedClient client, int commits, int bytes) {
+        List<String> confirmed = new ArrayList<>();
+        while (confirmed.size() < commits) {
+            String label = "write " + story.audit.uniqueValue();
+            SharedMap<String, String> blobs = client.share(story.shares.get(confirmed.size() % story.shares.size()))
+                    .map("blobs", String.class);
+            var call = client.hawser()
+                    .runAsync(
+                            TransactionOptions.DEFAULT.labelled(label), tx -> blobs.put(tx, "key", "x".repeat(bytes)));
+            if (!(story.await(call) instanceof Outcome.Committed)) {
+                break;
+            }
+            confirmed.add(label);
+        }
+        return confirmed;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplayKeepsTheHistoryWithinTheDisk(boolean hasConsumer) {
         story = new Scenario(Shape.plain(1, 1, 1).with(ReplicationSettings.defaults()));
         SimulatedServer store = story.cluster.stores().get(0);
-        store.disk().setCapacity(DISK_BYTES);
         SimulatedClient client = story.connect();
-        SharedMap<String, Plan> plans = client.share("share0").map("plans", Plan.class);
-        story.await(client.hawser()
-                .runAsync(TransactionOptions.DEFAULT, tx -> plans.put(tx, "p", new Plan(0, "x".repeat(500_000)))));
-        story.passMillis(3_000);
+        FeedReader feed = hasConsumer ? open(client, "billing") : null;
+        store.disk().setCapacity(DISK_BYTES);
+        SharedMap<String, Plan> plans = withALargePlan(client);
         for (int i = 0; i < 150; i++) {
+            if (feed != null && i % 29 == 0) {
+                story.passMillis(300);
+                story.await(feed.acknowledgeThrough(client.hawser().snapshot().time()));
+                story.passMillis(3_000);
+            }
             Update patch = Update.set("step", i);
             assertThat(story.await(
                             client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> plans.update(tx, "p", patch))))
@@ -87,8 +186,42 @@ class FullDisksTest extends FeedStory {
 
         store.kill();
         store.start();
-
         assertThat(mostBytesSoonOn(store)).as("during the replay").isLessThan(DISK_BYTES);
+
+        store.kill();
+        store.start();
+        assertThat(mostBytesSoonOn(store))
+                .as("with one more segment of the log")
+                .isLessThan(DISK_BYTES + (16 << 20));
+    }
+
+    @Test
+    void soDoesAReplayOfCommitsThatWereNeverRecorded() {
+        story = new Scenario(Shape.plain(1, 1, 1).with(ReplicationSettings.defaults()));
+        SimulatedServer store = story.cluster.stores().get(0);
+        store.disk().setCapacity(DISK_BYTES);
+        SimulatedClient client = story.connect();
+        SharedMap<String, Plan> plans = withALargePlan(client);
+        store.process().stall("disk-history", Micros.ofSeconds(60));
+        for (int i = 0; i < 150; i++) {
+            Update patch = Update.set("step", i);
+            var unused = client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> plans.update(tx, "p", patch));
+        }
+        story.passMillis(500);
+        client.process().kill();
+
+        store.kill();
+        store.start();
+
+        assertThat(mostBytesSoonOn(store)).isLessThan(DISK_BYTES);
+    }
+
+    private SharedMap<String, Plan> withALargePlan(SimulatedClient client) {
+        SharedMap<String, Plan> plans = client.share("share0").map("plans", Plan.class);
+        story.await(client.hawser()
+                .runAsync(TransactionOptions.DEFAULT, tx -> plans.put(tx, "p", new Plan(0, "x".repeat(500_000)))));
+        story.passMillis(3_000);
+        return plans;
     }
 
     private long mostBytesSoonOn(SimulatedServer store) {

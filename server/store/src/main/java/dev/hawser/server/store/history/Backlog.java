@@ -32,8 +32,8 @@ final class Backlog {
         /** Takes some of a group's blocks, in their order, during {@link #drain}. */
         void write(int group, List<Block> blocks);
 
-        /** Hears, on any loop, that the disk is short of room for some of a group's blocks, and tells whether they can be spared. */
-        boolean mayDrop(int group);
+        /** Hears, on any loop, that the disk is short of room for a block, and tells whether that can be spared. */
+        boolean mayDrop(int group, Block block);
 
         /** Hears that a spill could not be written or read, on any loop. */
         void onFailed(IOException failure);
@@ -85,7 +85,8 @@ final class Backlog {
         private Queue<Block> held = new ArrayDeque<>(1);
         private @Nullable Spill spill;
         private long batchBytes;
-        private boolean dropsRest;
+        private boolean lacksDisk;
+        private boolean hasFailed;
 
         // These belong to the history's loop.
         private List<Block> gathered = new ArrayList<>();
@@ -100,20 +101,20 @@ final class Backlog {
         }
 
         void add(Block block) {
-            dropsRest = dropsRest || !tryKeep(block);
-            if (!dropsRest) {
+            if (!hasFailed && tryKeep(block)) {
                 batchBytes += bytesOf(block);
                 count(bytesOf(block));
             }
         }
 
         private boolean tryKeep(Block block) {
-            if (spill == null && ownBytes.get() + bytesOf(block) <= room()) {
+            if (spill == null && !lacksDisk && ownBytes.get() + bytesOf(block) <= room()) {
                 held.add(block);
                 return true;
             }
             // All that waits will be written before its spill is freed, and must leave room for the log.
-            if (disk.freeBytes() - allBytes.get() < Retention.LEAST_FREE_BYTES && writer.mayDrop(group)) {
+            lacksDisk = lacksDisk || disk.freeBytes() - allBytes.get() < Retention.LEAST_FREE_BYTES;
+            if (lacksDisk && writer.mayDrop(group, block)) {
                 return false;
             }
             try {
@@ -121,6 +122,7 @@ final class Backlog {
                 spill.add(block);
                 return true;
             } catch (IOException failure) {
+                hasFailed = true;
                 writer.onFailed(failure);
                 return false;
             }
@@ -134,7 +136,8 @@ final class Backlog {
             held = new ArrayDeque<>(1);
             spill = null;
             batchBytes = 0;
-            dropsRest = false;
+            lacksDisk = false;
+            hasFailed = false;
         }
 
         void close() {

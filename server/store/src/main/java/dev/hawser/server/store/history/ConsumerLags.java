@@ -14,13 +14,13 @@ final class ConsumerLags {
     private record Group(int number, List<Holdings> holders) {}
 
     private final List<Group> groups = new ArrayList<>();
-    private long lostBefore;
+    private final long lostBefore;
 
-    ConsumerLags(int highestGroup, IntFunction<List<Integer>> holdersOf, Map<Integer, Holdings> answers) {
+    ConsumerLags(
+            int highestGroup, IntFunction<List<Integer>> holdersOf, Map<Integer, Holdings> answers, long lostBefore) {
+        this.lostBefore = lostBefore;
         for (int group = 1; group <= highestGroup; group++) {
             List<Integer> holders = holdersOf.apply(group);
-            lostBefore = Math.max(
-                    lostBefore, HoldingsPoll.coverageOf(group, holders, answers).lostBefore());
             groups.add(new Group(
                     group,
                     holders.stream().map(answers::get).filter(Objects::nonNull).toList()));

@@ -285,6 +285,18 @@ final class GroupHistory {
         trimmedThrough = oldest.summary().through();
     }
 
+    /** Lets the oldest segment grow no more, so that a moment comes when all of it can be spared. */
+    void closeOldest() throws IOException {
+        Segment oldest = Objects.requireNonNull(oldest());
+        try {
+            if (oldest.takesMore()) {
+                oldest.finish();
+            }
+        } catch (IOException failure) {
+            throw unsaved(failure);
+        }
+    }
+
     void wantAllAgain() {
         trimmedThrough = 0;
     }

@@ -40,8 +40,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +98,9 @@ public final class HistoryService {
     private final Backfill backfill;
     private final HoldingsPoll poll;
     private final LastCopy lastCopy;
-    private ConsumerLags lags = new ConsumerLags(0, group -> List.of(), Map.of());
+    private final SpareNotes notes;
+    private final KnownLoss knownLoss;
+    private ConsumerLags lags = new ConsumerLags(0, group -> List.of(), Map.of(), 0);
     private long ticks;
     private long ticksOverRoom;
     private long scrubAtTick;
@@ -118,8 +120,11 @@ public final class HistoryService {
     private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
     private volatile Set<Integer> awaitingSoleSource = Set.of();
 
-    /** The groups whose new blocks may be dropped if the disk has no room for them. */
-    private volatile Set<Integer> spareGroups = Set.of();
+    /** Whether new blocks may be dropped if the disk has no room for them. */
+    private volatile boolean isAllSpare;
+
+    /** Whether the replicas wait, as a burst could fill the disk before room is made or writes are refused. */
+    private volatile boolean awaitsRoom;
 
     private volatile HistoryReport report = HistoryReport.NONE;
 
@@ -147,7 +152,10 @@ public final class HistoryService {
         largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         poll = new HoldingsPoll(loop, paths, catalog, this::send);
-        lastCopy = new LastCopy(poll, catalog, loop);
+        notes = new SpareNotes(disk);
+        isAllSpare = notes.saysAllIsSpare();
+        lastCopy = new LastCopy(poll, catalog, loop, isAllSpare);
+        knownLoss = new KnownLoss(poll, loop);
         backfill = new Backfill(
                 groups.values(),
                 retention,
@@ -169,6 +177,7 @@ public final class HistoryService {
             }
         }
         loadedGroups = new TreeMap<>(groups);
+        retention.measure();
     }
 
     /** After a failed write or sync, only the log has what was dropped. So the server must stop, and replay that at its next start. */
@@ -224,7 +233,9 @@ public final class HistoryService {
 
                     @Override
                     public void add(Block block) {
-                        intake.add(block);
+                        if (!notes.wasGivenUp(group, block.summary())) {
+                            intake.add(block);
+                        }
                     }
 
                     @Override
@@ -237,7 +248,7 @@ public final class HistoryService {
 
             @Override
             public boolean mayBeginBatch() {
-                return intake.mayBeginBatch();
+                return !awaitsRoom && intake.mayBeginBatch();
             }
 
             @Override
@@ -309,16 +320,23 @@ public final class HistoryService {
 
         @Override
         public void write(int group, List<Block> blocks) {
-            if (!dropsBlocksOf(group)) {
+            Summary last = blocks.get(blocks.size() - 1).summary();
+            if (!dropsBlocks()) {
                 attempt(() -> historyOf(group).add(blocks));
+            } else if (blocks.stream().anyMatch(block -> block.summary().hasCommits())) {
+                notes.noteGivenUp(group, last);
             }
-            historyOf(group).noteApplied(blocks.get(blocks.size() - 1).summary());
+            historyOf(group).noteApplied(last);
         }
 
         @Override
-        public boolean mayDrop(int group) {
+        public boolean mayDrop(int group, Block block) {
             whyDropped.set(HistoryReport.DISK_NEARLY_FULL);
-            return spareGroups.contains(group);
+            boolean isSpare = isAllSpare;
+            if (isSpare) {
+                notes.noteGivenUp(group, block.summary());
+            }
+            return isSpare;
         }
 
         @Override
@@ -390,7 +408,7 @@ public final class HistoryService {
                 history.group,
                 history.spans(),
                 history.keepers > 0 ? history.holesAfter(retention.wantedAfter()) : List.of(),
-                dropsBlocksOf(history.group) ? Long.MAX_VALUE : isUnsure ? 0 : history.replayedThrough());
+                dropsBlocks() ? Long.MAX_VALUE : isUnsure ? 0 : history.replayedThrough());
     }
 
     private ToHistory.Holdings holdings(long request) {
@@ -405,8 +423,8 @@ public final class HistoryService {
                 known == null ? 0 : lags.unreadAfter(known.all()));
     }
 
-    private boolean dropsBlocksOf(int group) {
-        return settings.maxBytes() == 0 || (retention.isDiskFull() && spareGroups.contains(group));
+    private boolean dropsBlocks() {
+        return settings.maxBytes() == 0 || (retention.isDiskFull() && isAllSpare);
     }
 
     private void answerWaiting() {
@@ -471,7 +489,7 @@ public final class HistoryService {
     }
 
     private boolean mayBeReplayed(GroupHistory history) {
-        return !dropsBlocksOf(history.group) && (hasFailedSinceSync || diskFailure.isDone() || history.awaitsReplay());
+        return !dropsBlocks() && (hasFailedSinceSync || diskFailure.isDone() || history.awaitsReplay());
     }
 
     private @Nullable String nameOf(int share, GroupHistory history) {
@@ -517,13 +535,20 @@ public final class HistoryService {
 
     private void keepWithinRoom() {
         retention.measure();
-        lastCopy.tick(retention.isLimitedByDisk());
-        poll.tick(retention.isLimitedByDisk() || !allConsumers().isEmpty());
-        attempt(() -> retention.trim(lastCopy::spareThrough));
-        spareGroups = groups.keySet().stream()
-                .filter(group -> lastCopy.spareThrough(group) == Long.MAX_VALUE)
-                .collect(Collectors.toSet());
-        ticksOverRoom = retention.isOverRoom() && lastCopy.knowsConsumers() ? ticksOverRoom + 1 : 0;
+        lastCopy.tick(retention.hasSmallDisk(), retention.isLimitedByDisk());
+        isAllSpare = lastCopy.isAllSpare();
+        attempt(() -> retention.trim(lastCopy, notes));
+        if (tellsCoverage()) {
+            attempt(() -> notes.save(isAllSpare));
+        }
+        if (retention.isOverRoom() && !refusesWrites()) {
+            poll.askAtOnce();
+        }
+        poll.tick(retention.hasSmallDisk() || !allConsumers().isEmpty());
+        boolean lacksRoom = retention.isFarOverRoom()
+                || (retention.isOverRoom() && groups.values().stream().anyMatch(lastCopy::isIn));
+        ticksOverRoom = lacksRoom && lastCopy.knowsConsumers() ? ticksOverRoom + 1 : 0;
+        awaitsRoom = retention.isFarOverRoom() && ticksOverRoom > 0 && !refusesWrites();
         if (refusesWrites()) {
             catalog.servers().forEach(server -> send(Mailbox.ofServer(server), new ToServer.HistoryFull()));
         }
@@ -544,12 +569,12 @@ public final class HistoryService {
         if (layout != null && !all.isEmpty()) {
             Map<Integer, ToHistory.Holdings> answers = poll.currentSince(Long.MIN_VALUE);
             answers.put(paths.self(), holdings(0));
-            lags = new ConsumerLags(
-                    layout.highestGroup(),
-                    group -> HistorySources.holdersOf(group, layout).stream()
-                            .filter(store -> store == paths.self() || !poll.awaitsUpgrade())
-                            .toList(),
-                    answers);
+            IntFunction<List<Integer>> holdersOf = group -> HistorySources.holdersOf(group, layout).stream()
+                    .filter(store -> store == paths.self() || !poll.awaitsUpgrade())
+                    .toList();
+            long lostBefore =
+                    poll.awaitsUpgrade() ? KnownLoss.lostBefore(layout, holdersOf, answers) : knownLoss.update(layout);
+            lags = new ConsumerLags(layout.highestGroup(), holdersOf, answers, lostBefore);
         }
         long now = clock.now();
         long wholeAfter = groups.values().stream()
@@ -577,7 +602,7 @@ public final class HistoryService {
     private void dateMerges() throws IOException {
         GroupHistory survivor = groups.get(Merges.SURVIVOR);
         for (GroupHistory other : groups.values()) {
-            if (survivor != null && !dropsBlocksOf(survivor.group)) {
+            if (survivor != null && !dropsBlocks()) {
                 survivor.date(other.endTime());
             }
         }
@@ -613,7 +638,7 @@ public final class HistoryService {
     }
 
     private void noteUnsaved(IOException failure) {
-        if (disk.freeBytes() >= Retention.LEAST_FREE_BYTES || !spareGroups.containsAll(groups.keySet())) {
+        if (disk.freeBytes() >= Retention.LEAST_FREE_BYTES || !isAllSpare) {
             diskFailure.complete(failure);
         }
         noteFailure(failure);

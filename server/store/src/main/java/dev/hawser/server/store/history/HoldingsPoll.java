@@ -53,6 +53,10 @@ final class HoldingsPoll {
         hurriedUntilMicros = loop.nowMicros() + paths.silence().downMicros();
     }
 
+    void askAtOnce() {
+        dueMicros = Long.MIN_VALUE;
+    }
+
     void tick(boolean isNeeded) {
         long now = loop.nowMicros();
         boolean isHurried = now < hurriedUntilMicros;

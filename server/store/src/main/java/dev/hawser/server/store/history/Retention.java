@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 
 /** Ends the oldest history when its time is up or its room is needed, and tells how near that a consumer is. */
@@ -20,6 +19,9 @@ final class Retention {
     static final long LEAST_FREE_BYTES = 128 << 20;
 
     private static final long AMPLE_FREE_BYTES = 4L << 30;
+
+    /** So much may lie beyond the room while another store has yet to say that it has it too. */
+    private static final long UNCONFIRMED_BYTES = LEAST_FREE_BYTES / 8;
 
     /** A segment that was read so lately is spared a little, or a consumer that starts with the oldest would lose it at once. */
     private static final int READER_TICKS = 100;
@@ -49,16 +51,15 @@ final class Retention {
                 segment.forgetExtents();
             }
         }
-        boolean wasShort = roomOnDisk < settings.maxBytes();
+        boolean wasSmall = hasSmallDisk();
         long available = Math.min(Long.MAX_VALUE / 2, disk.freeBytes()) + bytes;
         roomOnDisk = Math.max(0, available - Math.min(AMPLE_FREE_BYTES, Math.max(LEAST_FREE_BYTES, available / 2)));
-        if (wasShort && roomOnDisk >= settings.maxBytes()) {
+        if (wasSmall && !hasSmallDisk()) {
             groups.forEach(GroupHistory::wantAllAgain);
         }
     }
 
-    /** Takes, for each group, the time up to which its history may go for want of disk. */
-    void trim(IntToLongFunction spareThrough) throws IOException {
+    void trim(LastCopy lastCopy, SpareNotes notes) throws IOException {
         List<GroupHistory> candidates = new ArrayList<>(groups);
         while (true) {
             GroupHistory history = candidates.stream()
@@ -69,10 +70,14 @@ final class Retention {
             if (history == null || oldest == null || !(isOverRoom() || isPastLimits(oldest))) {
                 return;
             }
-            if (isPastLimits(oldest) || endOfOldest(history) <= spareThrough.applyAsLong(history.group)) {
+            if (isPastLimits(oldest) || lastCopy.isSpare(history.group, oldest.summary())) {
+                if (isOverRoom()) {
+                    notes.noteGivenUp(history.group, oldest.summary());
+                }
                 history.dropOldest();
                 bytes -= oldest.bytes();
             } else {
+                history.closeOldest();
                 candidates.remove(history);
             }
         }
@@ -108,6 +113,15 @@ final class Retention {
         return bytes > roomOnDisk;
     }
 
+    boolean isFarOverRoom() {
+        return bytes - UNCONFIRMED_BYTES > roomOnDisk;
+    }
+
+    /** Tells whether the disk has less room than the history is set to take. */
+    boolean hasSmallDisk() {
+        return roomOnDisk < settings.maxBytes();
+    }
+
     /** Returns the time up to which history is not worth fetching, since it would be the next to go, and soon. */
     long wantedAfter() {
         boolean isFull =
@@ -117,7 +131,7 @@ final class Retention {
 
     /** The segment that has just gone counts too, since in a small room it was most of the history. */
     boolean isLimitedByDisk() {
-        return roomOnDisk < settings.maxBytes() && nearlyFills(bytes + settings.segmentBytes());
+        return hasSmallDisk() && nearlyFills(bytes + settings.segmentBytes());
     }
 
     private boolean nearlyFills(long size) {
