@@ -30,6 +30,8 @@ Each now has a patch in [traps](traps), and `traps/run.sh` plants it. A seed bel
 | A follower feeds only what is committed | 204 | Seed 1: invariant |
 | And nothing while it rejoins | 216 | `FollowersFeedTest` |
 | A read-only commit needs the leader's proof | 15 | Seed 3: an honest read is refused |
+| So do an open and a view's age | 235 | Seed 27: an age is understated |
+| Both wait for prepared writers | 16 | `LatestTimeTest` |
 | So does calling a bookmark lost | 217 | The fifth harsh seed: the cluster stops |
 | The step to two groups is logged | 79 | Seed 10: times are out of order |
 | | 80; 81 and 82 | `OneGroupTest`; `TimeRoundsTest` |
@@ -47,7 +49,7 @@ Each now has a patch in [traps](traps), and `traps/run.sh` plants it. A seed bel
 
 - "One group is one fate" is about pauses and memory, which the simulation cannot see.
 - No trap makes only a grant or only a copy leak, since their code cannot reach the table. 203 and 204 are cruder than the mistakes that they stand for, and so is 15.
-- No trap takes the leader's proof from an open or from a view's age. The nearest is 16, which survived 80 seeds now, and once took 271.
+- Random seeds seldom catch 16: it survived 80 and 380 of them, and once took 271. Its harm seems to need a second prepared attempt that holds a view just short of the first one's time, and the stories that tried to bring that about passed with the trap. `LatestTimeTest` therefore looks at the times that the leader names.
 - The older traps for several groups were not run again. Nine no longer applied, and were rewritten without a run.
 
 ## Traps that planted nothing

@@ -68,7 +68,10 @@ final class Leases {
                     "A lease's key takes at most " + LeaseNote.MAX_ENTRY_BYTES + " bytes with its map's name.");
         }
         var lease = new Open<>(entry, new LeaseNote(entry.storedKey(), tokens.getAsLong(), timeToLive.toMillis()));
-        inbox.post(() -> open.add(lease));
+        inbox.post(() -> {
+            open.add(lease);
+            lease.keep();
+        });
         return lease;
     }
 

@@ -1,20 +1,20 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.simulation.cluster.Wiretap;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.hawser.server.peers.ToGroup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import dev.hawser.simulation.world.Network;
-import java.time.Duration;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -27,58 +27,53 @@ class LatestTimeTest {
     private final SimulatedClient writer = story.connect();
     private final SimulatedServer gateway = story.cluster.addServer(false, true);
     private final SimulatedClient reader;
+    private boolean isMended;
 
     LatestTimeTest() {
-                gateway.start();
+        gateway.start();
         story.cluster.awaitReady();
         reader = story.cluster.newClient(20, List.of(gateway));
     }
 
     @Test
-    void aShareThatIsOpenedAfterTheConfirmationHasTheCommit() {
-        Runnable mend = confirmUndecided();
+    void theGroupNamesNoTimeBelowTheCommitAndAnOpenWaitsForIt() {
+        long confirmedTime = confirmUndecided();
+        List<Long> named = new ArrayList<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            for (Message message : Wiretap.unpack(to, parcel)) {
+                if (message instanceof ToHub.Latest latest) {
+                    named.add(latest.time());
+                }
+            }
+            return true;
+        });
 
         CompletableFuture<Long> moves = reader.open(List.of("share0"))
                 .thenApply(opened -> movesIn(reader.hawser().snapshot()));
-        story.passMillis(1_000);
-        mend.run();
+        story.passMillis(500);
+        isMended = true;
 
         assertThat(story.await(moves)).isOne();
+        assertThat(named).isNotEmpty().allMatch(time -> time >= confirmedTime);
     }
 
-    @Test
-    void aViewWithoutTheCommitIsAtLeastAsOldAsTheConfirmation() {
-        story.await(reader.open(List.of("share0")));
-        confirmUndecided();
-
-        for (int millis = 100; millis <= 1_500; millis += 100) {
-            story.passMillis(100);
-            Snapshot view = reader.hawser().snapshot();
-            assertThat(movesIn(view)).isZero();
-            assertThat(view.age()).isGreaterThanOrEqualTo(Duration.ofMillis(millis));
-        }
-    }
-
-    /** Returns what lets the first group decide. Until then nothing that knows the commit's time reaches it. */
-    private Runnable confirmUndecided() {
-        Set<Integer> apart = Set.of(story.leaderOf("share0").id(), gateway.id());
-        var isMended = new AtomicBoolean();
-        story.cluster.meshes().tap((from, to, parcel) -> isMended.get() || apart.contains(from) || !apart.contains(to.server())
-            || Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.Validate.class::isInstance));
+    /** From here on, the first group and the second gateway hear from the others only the attempt. Returns the commit's time. */
+    private long confirmUndecided() {
         SimulatedServer ahead = story.leaderOf("share1");
+        Set<Integer> apart = Set.of(story.leaderOf("share0").id(), gateway.id());
         story.cluster.meshes().tap((from, to, parcel) -> {
-            if (to.server() == ahead.id() && Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.Validate.class::isInstance)) {
-                story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(3));
+            boolean isAttempt = Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.Validate.class::isInstance);
+            if (isAttempt && to.server() == ahead.id()) {
+                story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(1));
             }
-            return true;
+            return isMended || isAttempt || apart.contains(from) || !apart.contains(to.server());
         });
         var outcome = writer.hawser()
                 .runAsync(
                         TransactionOptions.DEFAULT.untilDurable(),
                         tx -> story.shares.forEach(
                                 share -> writer.share(share).counter("moves").add(tx, 1)));
-        assertThat(story.await(outcome)).isInstanceOf(Outcome.Committed.class);
-        return () -> isMended.set(true);
+        return ((Outcome.Committed<?>) story.await(outcome)).time();
     }
 
     private long movesIn(Snapshot view) {

@@ -24,12 +24,10 @@ import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Outlet;
-import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.lookup.UnopenedWrites;
 import dev.hawser.server.gateway.turns.TurnTaker;
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import java.util.Set;
@@ -54,6 +52,7 @@ final class Session implements Caller, Fetches.Reader {
     private final TurnTaker turnTaker;
     private final RoomForShares room;
     private final Narrowings narrowings;
+    private final LeaseWords leaseWords;
     private final Requests requests;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
@@ -65,7 +64,6 @@ final class Session implements Caller, Fetches.Reader {
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long announcedSilenceMicros;
     private long promptAgainAtMicros = Long.MIN_VALUE;
-    private boolean hasHadLeases;
     private boolean lacksShares;
     private List<String> outOfTouchTold = List.of();
     private boolean renewing;
@@ -91,6 +89,7 @@ final class Session implements Caller, Fetches.Reader {
         this.identity = identity;
         this.room = room;
         this.narrowings = new Narrowings(room.another());
+        this.leaseWords = new LeaseWords(services.routes(), room.another());
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
         this.pulsedAtMicros = identifiedAtMicros;
@@ -211,6 +210,7 @@ final class Session implements Caller, Fetches.Reader {
                 && services.routes().loop().nowMicros() - pulsedAtMicros
                         > services.routes().silence().lateProbeMicros()) {
             pulse(0);
+            leaseWords.onHeldUp();
         }
     }
 
@@ -229,18 +229,10 @@ final class Session implements Caller, Fetches.Reader {
         }
     }
 
-    /** The leader will ask for the word. It is also sent on, so that a close takes effect at once, and for a leader that cannot ask yet. */
     private void keepLease(ToGateway.KeepLease keep) {
         ShareEntry share = services.catalog().share(keep.share());
         if (share != null && identity.may(Right.WRITE, share.name())) {
-            hasHadLeases = true;
-            Routes routes = services.routes();
-            var word = new ToGroup.KeepLease(share.id(), keep.token(), keep.ends());
-            routes.leaseHolders().hear(word, routes.clock().running());
-            routes.send(share.group(), word);
-            if (share.isMoving()) {
-                routes.send(share.movingTo(), word);
-            }
+            leaseWords.take(share, keep);
         }
     }
 
@@ -248,7 +240,7 @@ final class Session implements Caller, Fetches.Reader {
     void promptForLeases(long silenceMicros) {
         long nowMicros = services.routes().loop().nowMicros();
         long lateMicros = services.routes().silence().lateProbeMicros();
-        if (hasHadLeases && silenceMicros > lateMicros && nowMicros >= promptAgainAtMicros) {
+        if (leaseWords.hasHadAny() && silenceMicros > lateMicros && nowMicros >= promptAgainAtMicros) {
             promptAgainAtMicros = nowMicros + lateMicros;
             send(new ToProcess.AskReceipt());
         }
@@ -378,6 +370,7 @@ final class Session implements Caller, Fetches.Reader {
         frames.close();
         room.giveBack();
         narrowings.close();
+        leaseWords.close();
         services.turns().endAll(turnTaker);
     }
 

@@ -1,0 +1,59 @@
+package dev.hawser.server.gateway.sessions;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.peers.ToGroup;
+import java.util.HashSet;
+import java.util.Set;
+
+/** What one session's process says about its leases. Its words queue behind an upload, so they are repeated while that arrives. */
+final class LeaseWords {
+    private static final long REPEAT_MICROS = Micros.ofMillis(LeaseNote.MIN_TTL_MILLIS) / 4;
+
+    private final Routes routes;
+    private final RoomForShares room;
+    private final Set<ToGroup.KeepLease> open = new HashSet<>();
+    private long repeatAtMicros = Long.MIN_VALUE;
+    private boolean hasHadAny;
+
+    LeaseWords(Routes routes, RoomForShares room) {
+        this.routes = routes;
+        this.room = room;
+    }
+
+    /** The leader will ask for the word. It is also sent on, so that a close takes effect at once, and for a leader that cannot ask yet. */
+    void take(ShareEntry share, ToGateway.KeepLease keep) {
+        hasHadAny = true;
+        var word = new ToGroup.KeepLease(share.id(), keep.token(), keep.ends());
+        routes.leaseHolders().hear(word, routes.clock().running());
+        routes.send(share.group(), word);
+        if (share.isMoving()) {
+            routes.send(share.movingTo(), word);
+        }
+        if (keep.ends()) {
+            open.remove(new ToGroup.KeepLease(share.id(), keep.token(), false));
+        } else if (room.tryCover(open.size() + 1)) {
+            open.add(word);
+        }
+    }
+
+    /** Notes that the process's bytes are arriving, but hold up its messages. */
+    void onHeldUp() {
+        long nowMicros = routes.loop().nowMicros();
+        if (nowMicros >= repeatAtMicros) {
+            repeatAtMicros = nowMicros + REPEAT_MICROS;
+            open.forEach(word -> routes.leaseHolders().hear(word, routes.clock().running()));
+        }
+    }
+
+    boolean hasHadAny() {
+        return hasHadAny;
+    }
+
+    void close() {
+        room.giveBack();
+    }
+}
