@@ -1,6 +1,6 @@
 # `restore --shares` into another cluster makes a dead reference lead to an unrelated object
 
-Reports: none. Harm: wrong answer. State: partly fixed.
+Reports: none. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of the operator's tools.
 
@@ -12,10 +12,8 @@ Reports: none. Harm: wrong answer. State: partly fixed.
 
 **Cost.** A successor refuses to restore a share onto itself if that has a dead reference, as the bytes differ.
 
-**What is left.** A live reference to a share outside the pattern stays as it is, as documented. That is right in the same cluster and its successors. In an unrelated one it leads to the share of that name if the generations agree, as they do where nothing has been deleted.
+**Second fix.** A live reference to a share outside the pattern stayed as it was. In an unrelated cluster it led to the share of that name if the generations agreed, as they do where nothing has been deleted. In another history such a restore is now refused before it changes anything, until `--references` says what those shares are to the backup's. Whatever is chosen, no reference keeps a generation that the cluster may give out later.
 
-A client cannot tell a restored successor from an unrelated cluster. So killing such references would kill sound ones in a successor, and those whose target a second run restores. Going by the name would revive dead references in a successor.
+Nothing tells a successor that 0.4.0 restored from an unrelated cluster, so no rule could decide alone: killing the references would kill sound ones in a successor, and going by the name would revive dead ones there. The cost is that a successor needs the option too. A backup of a cluster without history now names its history, so that its own cluster needs none.
 
-**Test.** `BulkCopiesTest.aDeadReferenceStaysDeadInAnotherCluster` and `ContinuousBackupTest.aReferenceOutOfTheRestoredSharesIsDeadJustIfItWasDead`, which failed before the fix. `BulkCopiesTest.aReferenceOutOfTheRestoredSharesLeadsToNoObjectOfAnUnrelatedCluster` is expected to fail.
-
-**For users.** After `restore --shares` into an unrelated cluster, a reference to a share that was not restored can lead into that cluster's share of the same name.
+**Test.** `BulkCopiesTest.aDeadReferenceStaysDeadInAnotherCluster` and `ContinuousBackupTest.aReferenceOutOfTheRestoredSharesIsDeadJustIfItWasDead`, which failed before the fix. `BulkCopiesTest.aReferenceOutOfTheRestoredSharesLeadsToNoObjectOfAnUnrelatedCluster` has the second fix.

@@ -37,7 +37,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What exports, imports and restores make of leases, references and the keys of queues. */
 class BulkCopiesTest {
@@ -156,9 +155,6 @@ class BulkCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-share-restore-revives-a-dead-reference.md",
-            withExceptions = AssertionError.class)
     void aReferenceOutOfTheRestoredSharesLeadsToNoObjectOfAnUnrelatedCluster() throws Exception {
         refer("live/yard", "ours", "live/call");
         run("backup", backup).succeeded();
@@ -170,7 +166,11 @@ class BulkCopiesTest {
             }
             SharedMap<String, String> ships = there.open("live/call").map("ships", String.class);
             there.run(tx -> ships.put(tx, "ship", "unrelated"));
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "live/yard")
+            assertThat(hawser("restore", "-c", other.addresses(), backup, "--shares", "live/yard")
+                            .failed())
+                    .contains("'live/call'", "--references");
+            assertThat(there.list("live/yard")).isEmpty();
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "live/yard", "--references", "dead")
                     .succeeded();
 
             SharedMap<String, Slot> slots = there.open("live/yard").map("slots", Slot.class);
@@ -219,9 +219,6 @@ class BulkCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-share-restore-in-two-steps-revives-a-reference.md",
-            withExceptions = AssertionError.class)
     void aReferenceThatIsRestoredAfterItsTargetLeadsIntoNoLaterShare() throws Exception {
         hawser.create("steps/call");
         hawser.delete("steps/call");
@@ -229,7 +226,7 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(1)) {
             for (String share : List.of("steps/call", "steps/yard")) {
-                hawser("restore", "-c", other.addresses(), backup, "--shares", share)
+                hawser("restore", "-c", other.addresses(), backup, "--shares", share, "--references", "inherited")
                         .succeeded();
             }
             Hawser there = other.connect();
@@ -239,6 +236,62 @@ class BulkCopiesTest {
 
             assertThat(hawser("export", "-c", other.addresses(), "steps/*").succeeded())
                     .contains("deleted");
+        }
+    }
+
+    @Test
+    void sharesThatAreRestoredByNameFindEachOtherInAnyOrder() throws Exception {
+        hawser.create("named/1/call");
+        hawser.delete("named/1/call");
+        refer("named/1/yard", "ours", "named/1/call");
+        refer("named/2/yard", "ours", "named/2/call");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(1)) {
+            for (String share :
+                    List.of("named/1/call", "named/1/yard", "named/2/yard", "named/2/yard", "named/2/call")) {
+                hawser("restore", "-c", other.addresses(), backup, "--shares", share, "--references", "by-name")
+                        .succeeded();
+            }
+
+            assertThat(hawser("export", "-c", other.addresses(), "*").succeeded())
+                    .isEqualTo(run("export", "named/*").succeeded());
+        }
+    }
+
+    @Test
+    void aClusterWithoutHistoryKnowsItsOwnBackupAndItsSuccessorInheritsTheReferences() throws Exception {
+        try (var first = TestCluster.start(ClusterPlan.servers(1).setting("history.size", "0m"));
+                var successor = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            Files.writeString(lines, """
+                    {"share":"yard","collection":"slots","key":"a","value":{"$ref":{"share":"stays","collection":"ships","key":"s"}}}
+                    {"share":"yard","collection":"slots","key":"b","value":{"$ref":{"share":"goes","collection":"ships","key":"s"}}}
+                    """);
+            hawser("import", "-c", first.addresses(), lines).succeeded();
+            hawser("backup", "-c", first.addresses(), backup).succeeded();
+            hawser("restore", "-c", first.addresses(), backup, "--shares", "yard", "--as", "copy")
+                    .succeeded();
+            hawser("restore", "-c", successor.addresses(), backup).succeeded();
+            successor.connect().delete("goes");
+            successor.connect().create("goes");
+
+            hawser(
+                            "restore",
+                            "-c",
+                            successor.addresses(),
+                            backup,
+                            "--shares",
+                            "yard",
+                            "--as",
+                            "copy",
+                            "--references",
+                            "inherited")
+                    .succeeded();
+
+            assertThat(hawser("export", "-c", successor.addresses(), "copy")
+                            .succeeded()
+                            .lines())
+                    .map(line -> line.contains("deleted"))
+                    .containsExactly(false, true);
         }
     }
 

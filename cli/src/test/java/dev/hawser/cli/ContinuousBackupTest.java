@@ -155,7 +155,7 @@ class ContinuousBackupTest {
         try (var other = TestCluster.start(1)) {
             other.connect().create("call/1");
             for (String pattern : List.of("yard/*", "call/*")) {
-                hawser("restore", "-c", other.addresses(), folder, "--shares", pattern)
+                hawser("restore", "-c", other.addresses(), folder, "--shares", pattern, "--references", "by-name")
                         .succeeded();
             }
 

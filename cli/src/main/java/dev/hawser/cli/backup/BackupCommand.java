@@ -4,8 +4,10 @@ import dev.hawser.Hawser;
 import dev.hawser.NotRetainedException;
 import dev.hawser.cli.admin.Operator;
 import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
+import dev.hawser.client.HawserClient;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ReadOnlyStatus;
 import java.io.IOException;
@@ -115,7 +117,8 @@ public final class BackupCommand extends PrintingCommand {
         } catch (NotRetainedException lost) {
             out().println("The history is shorter than the copy took, so all shares are copied at once, in memory.");
         }
-        return Cut.takeThrough(time, hawser, patience).writeTo(path);
+        long history = Futures.await(((HawserClient) hawser).feeds().history());
+        return Cut.takeThrough(history, time, hawser, patience).writeTo(path);
     }
 
     private Manifest takeLast(Hawser hawser, Path path, Duration patience) throws IOException {

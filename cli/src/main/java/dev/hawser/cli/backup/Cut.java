@@ -42,7 +42,8 @@ public final class Cut {
     private final Manifest manifest;
     private final List<Pages> shares;
 
-    private Cut(long time, List<ShareCopy> copies, List<IndexDefinition> indexes, Revocations revocations) {
+    private Cut(
+            long history, long time, List<ShareCopy> copies, List<IndexDefinition> indexes, Revocations revocations) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -51,6 +52,7 @@ public final class Cut {
                 copies.stream().map(ShareCopy::name).toList(),
                 shares.stream().mapToLong(Pages::size).sum(),
                 copies.stream().map(ShareCopy::generation).toList(),
+                history,
                 indexes,
                 revocations);
     }
@@ -61,11 +63,11 @@ public final class Cut {
      * @throws IllegalStateException if there was no whole cut within the patience
      */
     public static Cut take(Hawser hawser, Duration patience) {
-        return takeThrough(0, hawser, patience);
+        return takeThrough(0, 0, hawser, patience);
     }
 
-    /** Takes a cut that also has every commit up to a time, whether or not that was confirmed. */
-    static Cut takeThrough(long time, Hawser hawser, Duration patience) {
+    /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. */
+    static Cut takeThrough(long history, long time, Hawser hawser, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
@@ -127,7 +129,8 @@ public final class Cut {
                 obstacle = "the gateway has not reached the time of the last commit";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
-                return new Cut(snapshot.time(), copies, Copies.indexesIn(hawser), Copies.revocationsIn(hawser));
+                return new Cut(
+                        history, snapshot.time(), copies, Copies.indexesIn(hawser), Copies.revocationsIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

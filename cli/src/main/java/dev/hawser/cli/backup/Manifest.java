@@ -41,6 +41,7 @@ public record Manifest(
             List<String> shares,
             long objects,
             List<Long> generations,
+            long history,
             List<IndexDefinition> indexes,
             Revocations revocations) {
         this(
@@ -50,7 +51,7 @@ public record Manifest(
                 shares,
                 objects,
                 generations,
-                0,
+                history,
                 List.of(),
                 indexes,
                 revocations,
@@ -82,7 +83,7 @@ public record Manifest(
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
-                ? new Manifest(id, time, takenAt, shares, objects, generations, List.of(), Revocations.NONE)
+                ? new Manifest(id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE)
                 : new Manifest(
                         id,
                         time,

@@ -53,6 +53,14 @@ public final class RestoreCommand extends PrintingCommand {
     private @Nullable String newPattern;
 
     @Option(
+            names = "--references",
+            paramLabel = "inherited|by-name|dead",
+            description =
+                    "With --shares and another cluster's backup, where references out of those shares lead: to the shares that this cluster"
+                            + " has from a whole restore of that one, to any of the same name, or nowhere.")
+    private @Nullable OutsideReferences outside;
+
+    @Option(
             names = "--inexact",
             description =
                     "Restore a moment even if the backup does not tell which indexes and empty shares there were then.")
@@ -69,8 +77,8 @@ public final class RestoreCommand extends PrintingCommand {
         } else if (at != null && !Files.isDirectory(path)) {
             throw new IllegalArgumentException(
                     path + " holds only one moment. --at takes the folder of 'hawser backup --follow'.");
-        } else if (newPattern != null && pattern == null) {
-            throw new IllegalArgumentException("--as goes with --shares.");
+        } else if ((newPattern != null || outside != null) && pattern == null) {
+            throw new IllegalArgumentException((outside == null ? "--as" : "--references") + " goes with --shares.");
         }
         try {
             if (Files.isDirectory(path)) {
@@ -142,7 +150,7 @@ public final class RestoreCommand extends PrintingCommand {
             NavigableMap<Integer, String> targets =
                     ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
             try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
-                long objects = ShareRestorer.restore(path, targets, hawser, out()::println);
+                long objects = ShareRestorer.restore(path, targets, outside, hawser, out()::println);
                 out().printf(
                                 "Restored %,d objects in %,d shares, as of %s.%n",
                                 objects, targets.size(), manifest.takenAt());

@@ -1,27 +1,22 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.Hawser;
-import dev.hawser.cli.transfer.Generations;
-import dev.hawser.cli.transfer.ReferencedShares;
 import dev.hawser.cli.transfer.ShareLoader;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
-import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.directory.NamePatterns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Restores some shares of a backup into a cluster that is in use. It overwrites nothing, and can be interrupted and run again. */
 final class ShareRestorer {
@@ -60,39 +55,20 @@ final class ShareRestorer {
     }
 
     /** Takes the new names by the shares' positions in the manifest, tells what it leaves out, and returns the number of objects. */
-    static long restore(Path path, NavigableMap<Integer, String> targets, Hawser hawser, Consumer<String> tell)
+    static long restore(
+            Path path,
+            NavigableMap<Integer, String> targets,
+            @Nullable OutsideReferences outside,
+            Hawser hawser,
+            Consumer<String> tell)
             throws IOException {
         try (var scratch = new ScratchFile(ScratchFile.defaultFolder());
                 BackupFile file = BackupFile.open(path)) {
-            Manifest manifest = file.manifest();
             Spool spool = scratch.newSpool();
             long objects = fill(spool, file, targets);
-            var generations = new Generations(hawser, targets.values());
-            Map<ShareIdentity, Integer> positions = new HashMap<>();
-            for (int share = 0; share < manifest.shares().size(); share++) {
-                positions.put(
-                        new ShareIdentity(
-                                manifest.shares().get(share),
-                                manifest.generations().get(share)),
-                        share);
-            }
-            // Only the cluster that has given out a generation is sure not to give it out again.
-            boolean isSameCluster = manifest.history() == ((HawserClient) hawser).cluster();
-            Set<ShareIdentity> deleted = isSameCluster ? new HashSet<>() : ReferencedShares.referencedIn(spool);
-            deleted.removeAll(positions.keySet());
-            Map<ShareIdentity, Long> dead = DeadGenerations.of(deleted);
-            UnaryOperator<Reference> redirect = reference -> {
-                var target = new ShareIdentity(reference.share(), reference.generation());
-                Integer share = positions.get(target);
-                if (share == null) {
-                    return new Reference(
-                            reference.share(), dead.getOrDefault(target, reference.generation()), reference.key());
-                }
-                String name = targets.get(share);
-                return name == null ? reference : new Reference(name, generations.of(name), reference.key());
-            };
+            var redirects = new Redirects(file.manifest(), targets, spool, (HawserClient) hawser, outside);
             new ShareLoader(hawser, "restore", spool, ShareLoader.OnConflict.REFUSE_OTHER_KEYS)
-                    .load(generations, redirect)
+                    .load(redirects.generations(), redirects::redirect)
                     .sentences()
                     .forEach(tell);
             return objects;

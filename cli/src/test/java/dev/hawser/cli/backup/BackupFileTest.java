@@ -52,6 +52,7 @@ class BackupFileTest {
                     List.of("yard", "ship"),
                     blocks.length,
                     List.of(0L, 0L),
+                    0,
                     List.of(),
                     Revocations.NONE)::write);
             for (Block block : blocks) {

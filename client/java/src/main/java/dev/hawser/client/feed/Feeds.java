@@ -63,6 +63,11 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
         return ask(ToGateway.ListConsumers::new).thenApply(known -> new Positions(known.history()).parse(position));
     }
 
+    /** Finds the id of the cluster in which the history began, which a recovery keeps. */
+    public CompletableFuture<Long> history() {
+        return ask(ToGateway.ListConsumers::new).thenApply(ToProcess.Consumers::history);
+    }
+
     private static FeedConsumer consumerIn(ToProcess.Consumers reply, int index) {
         ConsumerEntry entry = reply.consumers().get(index);
         return new FeedConsumer(
