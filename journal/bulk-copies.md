@@ -4,12 +4,12 @@ Imports and restores wrote objects in the order of their keys, and cut them into
 
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
-| A lease | Each loader leaves out the note and the entry, as the lease's end would | Both in one commit with a new token would block the key for up to a day, for a holder that does not exist |
-| Where it is left out | When loading | Leaving it out of exports and backups would not cover older files, and they would no longer show their moment |
+| A lease | Each loader writes the note and the entry in one commit, with a new token, if the key is free | Leaving out both frees the key up to a day sooner, but the copy then lacks confirmed data |
+| Where the token changes | When loading | Changing it in exports and backups would not cover older files |
 | A large list or queue | The first transaction decides for all of it, and the pieces follow one by one | One commit is limited to 32 MB, and to 2 MB in a full cluster |
 | An application's element in a list that has been begun | It stays, and the rest is inserted around it | Stopping would leave `--keep-existing` with half of the file and exit 0 |
 | A list in a whole restore | In the order of its keys, as before | Nobody can see the cluster until the restore has ended |
 
 `ShareLoader` has the one switch over the kinds of collection. `ShareLoaderTest` loses each transaction of a load in turn, and writes just before each.
 
-An interrupted import cannot be told from an application that has removed a list's end. So if the application has also added to the list, a second run meets a conflict.
+An interrupted import cannot be told from an application that has removed a list's end. So if the application has also added to the list, a second run meets a conflict. A queue loses items only at its head, so there it can be told.

@@ -8,8 +8,8 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** Notes were loaded like any data, with their tokens.
 
-**Fix.** [Bulk copies](../bulk-copies.md) leave out each note and its entry.
+**Fix.** [Bulk copies](../bulk-copies.md) write each note and its entry in one commit, with a token that nobody holds.
 
-**Cost.** A leased entry is not imported or restored.
+**What we tried first.** They left out both, which [lost the entry](a-copy-lacks-leased-entries.md).
 
 **Test.** `BulkCopiesTest.noImportOrRestoreGivesALeaseBack`, which failed before the fix.

@@ -5,3 +5,5 @@
 | `CsvTest`, the cases with `12.50` and `1.10` | They expect decimals, and not a float or text | A decimal keeps the digits and is a number |
 | `CsvTest`, the case `key,kg~a,24.500` | It expects text and a line that names the option, and not a refusal | An ordinary table must import with no options |
 | `CsvTest`, the seeded tables | A doubt may be named by that line too. The scale is now checked as well as the value | The same |
+| `BulkCopiesTest`, the two former expected failures, and `ContinuousBackupTest.aReferenceOutOfTheRestoredShares...` | They give `--references`, and one first demands the refusal without it. What they demand of the references is the same | No rule can tell a successor from an unrelated cluster |
+| `BulkCopiesTest.aRestoreWritesNoHalfOfALease` and `noImportOrRestoreGivesALeaseBack` | They demand both halves under another token, and no longer neither. The next holder first deletes the entry | They demanded the loss of a confirmed entry |

@@ -31,6 +31,8 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -92,7 +94,9 @@ class BulkCopiesTest {
         run("restore", backup, "--shares", "fenced").succeeded();
         hawser.open("fenced");
         assertThat(former.isHeld(hawser.snapshot())).isFalse();
+        assertThat(cranes.get(hawser.snapshot(), "c1")).isEqualTo("Ann");
 
+        hawser.run(tx -> cranes.delete(tx, "c1"));
         Lease<String> present = acquire(cranes, "Bo");
         run("import", lines, "--overwrite").succeeded();
         run("restore", backup, "--shares", "fenced").succeeded();
@@ -116,12 +120,44 @@ class BulkCopiesTest {
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
             hawser("restore", "-c", restored.addresses(), backup).succeeded();
 
-            assertThat(hawser("export", "-c", restored.addresses(), "halves")
-                            .succeeded()
-                            .lines())
-                    .hasSize(2)
-                    .allMatch(line -> line.contains("ordinary"));
+            assertThatOnlyTheTokensDiffer(
+                    hawser("export", "-c", restored.addresses(), "halves*").succeeded(),
+                    run("export", "halves*").succeeded());
         }
+    }
+
+    @Test
+    void aLoadedLeaseHasItsEntryAndNoHolderAndRunsOut() throws Exception {
+        acquire(hawser.create("loaded").map("cranes", String.class), "Ann");
+        String before = run("export", "loaded").succeeded();
+        Files.writeString(lines, before);
+        run("backup", backup).succeeded();
+
+        hawser.delete("loaded");
+        run("restore", backup, "--shares", "loaded").succeeded();
+        assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
+        hawser.delete("loaded");
+        run("import", lines).succeeded();
+        assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
+        assertThat(run("import", lines).succeeded()).doesNotContain("left out");
+
+        hawser.delete("loaded");
+        Files.writeString(lines, before.replace("86400000", "2000"));
+        run("import", lines).succeeded();
+        Lease<String> next = hawser.lease(hawser.open("loaded").map("cranes", String.class), "c1", Duration.ofDays(1));
+        for (int tries = 0; !hawser.<Boolean>transact(tx -> next.tryAcquire(tx, "Bo")); tries++) {
+            assertThat(tries).as("the lease runs out").isLessThan(600);
+            Thread.sleep(100);
+        }
+    }
+
+    private static void assertThatOnlyTheTokensDiffer(String export, String original) {
+        var token = Pattern.compile("\"token\":[^,]*");
+        assertThat(token.matcher(export).replaceAll(""))
+                .isEqualTo(token.matcher(original).replaceAll(""));
+        assertThat(token.matcher(original).results().map(MatchResult::group))
+                .isNotEmpty()
+                .noneMatch(export::contains);
     }
 
     private Lease<String> acquire(SharedMap<String, String> cranes, String holder) throws Exception {

@@ -5,9 +5,9 @@ import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.cli.common.LeasedKeys;
+import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
@@ -22,8 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,7 +49,7 @@ public final class Restorer {
     private final long backup;
     private final String order;
 
-    /** What is left out of each share. */
+    /** The leases of each share. */
     private final List<LeasedKeys> leased;
 
     private Restorer(Hawser hawser, long backup, String order, List<LeasedKeys> leased) {
@@ -146,15 +147,26 @@ public final class Restorer {
         for (int from = 0, to; from < hidden.size(); from = to) {
             to = BulkWriter.endOfBatch(sizes, from);
             List<Share> shares = hawser.create(hidden.subList(from, to));
+            List<Consumer<RawTransaction>> leases = new ArrayList<>();
             for (; block != null && block.share() < to; block = file.nextBlock()) {
-                Set<Key> ended = leased.get(block.share()).keys();
+                LeasedKeys apart = leased.get(block.share());
                 List<Change.Put> lasting = block.objects().stream()
-                        .filter(put -> !ended.contains(put.key()))
+                        .filter(put -> !apart.keys().contains(put.key()))
                         .toList();
                 if (!lasting.isEmpty()) {
                     writes.submit(putting(hidden.get(block.share()), new Block(block.share(), lasting)));
                 }
+                List<UnheldLease> unheld = block.objects().stream()
+                        .map(apart::leaseOf)
+                        .filter(Objects::nonNull)
+                        .toList();
+                if (!unheld.isEmpty()) {
+                    leases.add(leasing(hidden.get(block.share()), unheld));
+                }
             }
+            writes.awaitAll();
+            // A leased entry within a block's range would make that block pass for written.
+            leases.forEach(writes::submit);
             writes.awaitAll();
             shares.forEach(Share::close);
         }
@@ -168,6 +180,13 @@ public final class Restorer {
     private long give(RestoreStep step) {
         return Json.read(hawser.admin("restore-step", Json.write(step)), Order.Done.class)
                 .directoryVersion();
+    }
+
+    private Consumer<RawTransaction> leasing(String share, List<UnheldLease> leases) {
+        return tx -> {
+            leases.forEach(lease -> lease.writeIfFree(tx.writer(share)));
+            hawser.admin("confirm-restore", order);
+        };
     }
 
     private Consumer<RawTransaction> putting(String share, Block block) {

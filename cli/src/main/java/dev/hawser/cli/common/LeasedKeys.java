@@ -3,18 +3,19 @@ package dev.hawser.cli.common;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.LeaseNote;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/**
- * The notes and entries of one share's leases. Imports and restores leave out both, as the end of a lease would. A note would give a lease
- * back to a holder that has been fenced, and an entry alone would never end.
- */
+/** The notes and entries of one share's leases. Imports and restores set them apart from its other objects, to write each pair as an {@link UnheldLease}. */
 public final class LeasedKeys {
     private final Set<Key> keys = new TreeSet<>();
-    private int leases;
+    private final Map<Key, Long> ttlMillisByEntry = new TreeMap<>();
 
     public static LeasedKeys in(Pages share) {
         var found = new LeasedKeys();
@@ -28,7 +29,7 @@ public final class LeasedKeys {
         if (note != null && key.equals(LeaseNote.keyFor(note.entry()))) {
             keys.add(key);
             keys.add(note.entry());
-            leases++;
+            ttlMillisByEntry.put(note.entry(), note.ttlMillis());
         }
     }
 
@@ -37,7 +38,9 @@ public final class LeasedKeys {
         return Collections.unmodifiableSet(keys);
     }
 
-    public int leases() {
-        return leases;
+    /** Returns null unless the object is a leased entry. */
+    public @Nullable UnheldLease leaseOf(Change.Put object) {
+        Long ttlMillis = ttlMillisByEntry.get(object.key());
+        return ttlMillis == null ? null : new UnheldLease(object, ttlMillis);
     }
 }

@@ -61,7 +61,29 @@ final class Sequence implements Step {
     /** Tells whether it is to be written into a share with these objects, or throws if it is refused. */
     boolean isNeededIn(Pages held) {
         return !looksTheSameIn(held)
-                && (!itemsOnlyIn(held, wanted).hasNext() || conflicts.mayOverwrite(share, collection.prefix()));
+                && (!inTheWayIn(held).hasNext() || conflicts.mayOverwrite(share, collection.prefix()));
+    }
+
+    private Iterator<Item> inTheWayIn(Pages held) {
+        return isUnfinishedQueueIn(held) ? Collections.emptyIterator() : itemsOnlyIn(held, wanted);
+    }
+
+    /**
+     * Tells whether an earlier load was interrupted, and all other items were appended after it had begun. Workers take from a queue's head, so
+     * only that leaves one of its items without its last.
+     */
+    private boolean isUnfinishedQueueIn(Pages held) {
+        if (isList() || conflicts.rule() == ShareLoader.OnConflict.REFUSE_OTHER_KEYS) {
+            return false;
+        }
+        Key last = Item.objectsIn(wanted, collection.range())
+                .reduce((earlier, later) -> later)
+                .orElseThrow()
+                .key();
+        var loaded = new KeyRange(collection.range().from(), last.successor());
+        return held.firstIn(loaded) != null
+                && held.get(last) == null
+                && Item.objectsIn(held, loaded).allMatch(item -> Item.has(wanted, item));
     }
 
     /** Compares what applications see, to which a list's positions and a queue's keys do not belong. */
@@ -109,7 +131,7 @@ final class Sequence implements Step {
         if (!isNeededIn(held)) {
             return Optional.of(Collections.emptyIterator());
         }
-        Iterator<Item> inTheWay = itemsOnlyIn(held, wanted);
+        Iterator<Item> inTheWay = inTheWayIn(held);
         if (inTheWay.hasNext()) {
             for (Item item : take(inTheWay, mostBytes)) {
                 item.objects().forEach(object -> writer.write(new Change.Delete(object.key())));

@@ -4,6 +4,7 @@ import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.cli.common.LeasedKeys;
+import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.PageCursor;
@@ -58,7 +59,8 @@ public final class ShareLoader {
         public List<String> sentences() {
             List<String> sentences = new ArrayList<>();
             if (leases > 0) {
-                sentences.add("%,d leased entries are left out, as a lease is not copied.".formatted(leases));
+                sentences.add("%,d leased entries are left out, as the cluster has other values under their keys."
+                        .formatted(leases));
             }
             kept.ifPresent(place -> sentences.add("The cluster has kept values of its own, such as " + place + "."));
             return sentences;
@@ -120,20 +122,20 @@ public final class ShareLoader {
         opened.forEach(generations::requireSame);
         for (ListedShare share : batch) {
             Pages spooled = spool.read(share);
-            LeasedKeys leased = LeasedKeys.in(spooled);
-            leasesByShare.put(share.name(), leased.leases());
-            Pages wanted = Arrival.without(leased, spooled);
-            plan(share.name(), redirect == null ? wanted : Arrival.redirected(wanted, redirect), sink);
+            plan(share.name(), redirect == null ? spooled : Arrival.redirected(spooled, redirect), sink);
         }
         return opened;
     }
 
-    private void plan(String share, Pages wanted, Consumer<Step> sink) {
+    private void plan(String share, Pages all, Consumer<Step> sink) {
         var snapshot = (RawSnapshot) hawser.snapshot();
         Pages held = snapshot.reader(share).base().pages();
+        LeasedKeys leased = LeasedKeys.in(all);
+        Pages wanted = Arrival.without(leased, all);
         if (conflicts.rule() == OnConflict.REFUSE_OTHER_KEYS) {
             refuseOtherKeys(share, wanted, held);
         }
+        planLeases(share, leased, all, held, sink);
         for (Key key = wanted.firstIn(KeyRange.ORDINARY); key != null; ) {
             CollectionKey collection = CollectionKey.owning(key);
             KeyRange range = InOrder.rangeOf(collection, key);
@@ -155,6 +157,22 @@ public final class ShareLoader {
             }
             key = wanted.firstIn(new KeyRange(range.to(), Key.RESERVED));
         }
+    }
+
+    private void planLeases(String share, LeasedKeys leased, Pages all, Pages held, Consumer<Step> sink) {
+        int leftOut = 0;
+        for (Key key : leased.keys()) {
+            byte[] object = all.get(key);
+            UnheldLease lease = object == null ? null : leased.leaseOf(new Change.Put(key, object));
+            if (lease != null && held.get(key) == null) {
+                Consumer<Pages> keyTypeCheck = keyTypeCheck(share, CollectionKey.owning(key), all);
+                keyTypeCheck.accept(held);
+                sink.accept(new LeasedEntry(share, lease, keyTypeCheck));
+            } else if (lease != null && !Item.has(held, lease.entry())) {
+                leftOut++;
+            }
+        }
+        leasesByShare.put(share, leftOut);
     }
 
     /** A queue that is loaded gets other keys, and is compared as a whole. */

@@ -59,7 +59,7 @@ class FatesTest {
                 ShareEntry: generation
                 GroupState: uniqueIndexes
                 """),
-        /** Leases are among the objects, but an import or a restore ends them. A recovery keeps them. */
+        /** Leases are among the objects, but an import or a restore gives them tokens that nobody holds. A recovery keeps those. */
         EXPORTED("""
                 ShareEntry: name
                 GroupState: objects

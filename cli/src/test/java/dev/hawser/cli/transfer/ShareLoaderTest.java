@@ -92,6 +92,21 @@ class ShareLoaderTest {
                 share -> assertThat(queued(share)).isEqualTo(upTo(queued(share).size())));
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
+    void aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile(OnConflict onConflict) throws IOException {
+        Share share = newShare();
+        assertThatThrownBy(() ->
+                        load(share, MANY, onConflict, number -> queued(share).isEmpty()))
+                .hasMessageContaining("killed");
+        assertThat(queued(share)).hasSizeBetween(1, MANY - 1);
+        commit(tx -> jobs(share).append(tx, new Item(MANY, "")));
+
+        load(share, MANY, onConflict, number -> true);
+
+        assertThat(queued(share)).isEqualTo(upTo(MANY + 1));
+    }
+
     private void loseEachTransaction(Consumer<Share> check) throws IOException {
         load(newShare(), MANY, OnConflict.REFUSE, number -> true);
         for (int lost : upTo(transactions)) {
