@@ -18,6 +18,6 @@ Reports: K37. Harm: security. State: partly fixed.
 
 **Test.** `AccessTest.anIdWithAShortOwnerThatIsBornNowBelongsToNobody`, which failed before, and `DataFolderTest.anUpgradedClusterNotesOnceWhenShortOwnersEndAndANewOneHasNone`. `AccessTest.anIdFromBeforeTheUpgradeBelongsToOnlyOneOfTwoIdentitiesThatBeginAlike` is expected to fail.
 
-**Review.** A second reader found the argument sound for honest ids. A forged client chooses its ids' births, so the end of its second ration after a day is not shown.
+**Review.** A second reader found the argument sound for honest ids. A forged client chooses its ids' births, so its second ration did not end after a day. A gateway now passes on no attempt or turn under a short owner's id that is over a day old, also where outcomes are kept for longer. Such an id can still be resolved. `AccessTest.aShortOwnerTakesNoSecondRationOnceItsIdsHaveExpired` failed before that.
 
 **For users.** For about a day after an upgrade, two identities whose hashes agree in 31 bits can reach each other's ids from 0.3.0, and a forged client can take two rations.

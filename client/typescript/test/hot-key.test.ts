@@ -9,7 +9,7 @@ const cluster = useCluster('replicated');
 
 type Progress = { commits: number; verdictsByShortcut: number };
 type Report = { taken: { number: number; holder: string; time: number }[]; notApplied: string[]; faults: string[] };
-type Status = { groups: { group: number; leader: number }[] };
+type Status = { settled: boolean; groups: { group: number; leader: number }[] };
 
 /** Runs support/writer.mjs, which uses the built package, in a process of its own. */
 function startWriter(name: string, addresses: string[]) {
@@ -41,6 +41,8 @@ test("Node processes take numbers from one object by shortcuts, through its lead
   const { group } = await auditor.locate('desk');
   const groupsOfOthers = [(await auditor.locate('left')).group, (await auditor.locate('right')).group];
   expect(groupsOfOthers, 'the shares that need an excerpt').not.toContain(group);
+  // Until then the lead may still be on its way to its own store.
+  await expect.poll(async () => (await auditor.admin<Status>('status')).settled).toBe(true);
   const { leader } = (await auditor.admin<Status>('status')).groups.find((one) => one.group === group)!;
 
   // Each is given one of the two other servers, so the first leader is a shortcut away from all, and the next from half.

@@ -26,6 +26,7 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -189,6 +190,27 @@ class AccessTest {
         scene.runMillis(5);
 
         assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+    }
+
+    @Test
+    void aShortOwnerTakesNoSecondRationOnceItsIdsHaveExpired() {
+        long owner = 0x1234_5678_0000_0001L;
+        TxId stored = scene.newId(owner >>> 32);
+        scene.catalog.shortOwnersEnd = stored.birth() + 1;
+        ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD), scene.yard);
+        crane.say(new Submit(scene.attempt(stored, scene.yard)));
+        assertThat(scene.first.take(ToGroup.Validate.class)).hasSize(1);
+
+        scene.clock.observe(stored.birth() + Micros.of(Duration.ofHours(25)));
+        var forged = new TxId(stored.owner(), stored.origin(), stored.birth() - 1);
+        List<Claim> claims = List.of(new Claim(scene.yard.id(), Key.of("k"), Claim.Mode.WRITE));
+        crane.say(
+                new Submit(scene.attempt(forged, scene.yard)),
+                new ToGateway.AskTurn(forged, 1, 0, 1_000, 0, 1_000, "", claims));
+
+        assertThat(scene.first.take(ToGroup.Validate.class)).isEmpty();
+        assertThat(scene.first.take(ToGroup.QueueForTurn.class)).isEmpty();
+        assertThat(crane.takeOne(ToProcess.Refused.class).problem().code()).isEqualTo(Code.FORBIDDEN);
     }
 
     @Test

@@ -41,7 +41,7 @@ final class AttemptCheck {
                 attempt.id().birth(),
                 Math.max(attempt.snapshot(), attempt.acknowledgement().highestTime()));
         ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
-        if (!caller.owns(attempt.id())) {
+        if (!caller.mayUse(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         }
         EncodedParts parts = EncodedParts.of(attempt.parts());

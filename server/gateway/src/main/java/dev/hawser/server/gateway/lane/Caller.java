@@ -13,8 +13,11 @@ import org.jspecify.annotations.Nullable;
 public interface Caller {
     Identity identity();
 
-    /** Tells whether the id is this session's to use and to resolve. */
+    /** Tells whether the id is this session's to adopt and to resolve. */
     boolean owns(TxId id);
+
+    /** Tells whether the session may have leaders work under the id, which they charge to its owner. */
+    boolean mayUse(TxId id);
 
     /** Returns the share if the session has it open, or if the directory has it and the session may read it. */
     @Nullable

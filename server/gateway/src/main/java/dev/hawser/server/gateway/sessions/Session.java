@@ -29,6 +29,7 @@ import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.lookup.UnopenedWrites;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import dev.hawser.server.peers.ToLane;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,6 +41,9 @@ final class Session implements Caller, Fetches.Reader {
 
     /** A process that dies after announcing a silence keeps its session for so long. */
     private static final long LONGEST_ANNOUNCED_SILENCE_MICROS = Micros.ofSeconds(600);
+
+    /** A process chooses its ids' births, so without this a short owner would give it a second ration for ever. */
+    private static final long SHORT_OWNERS_USE_MICROS = Micros.of(Duration.ofDays(1));
 
     private final Services services;
     private final Outlet outlet;
@@ -389,6 +393,12 @@ final class Session implements Caller, Fetches.Reader {
     @Override
     public boolean owns(TxId id) {
         return identity.owns(id, services.catalog().shortOwnersEnd());
+    }
+
+    @Override
+    public boolean mayUse(TxId id) {
+        return id.owner() == identity.owner()
+                || (owns(id) && services.routes().clock().now() - id.birth() < SHORT_OWNERS_USE_MICROS);
     }
 
     @Override
