@@ -18,7 +18,7 @@ The leader denies a write as a conflict in three cases:
 
 A fetch that finds a collection empty waits for a prepared attempt that could still fill it at or before the snapshot. Neither side would see that one otherwise.
 
-Where the bytes do not show a program's type, the attempt declares it: the form of its keys, if they are records or dates, and the fields in which a large whole number is a `float`. A declaration travels as a guard that no object breaks. It is left out before the cluster has version 9, and if it would take the attempt over a limit.
+Where the bytes do not show a program's type, the attempt declares it: the form of its keys, if they are records or dates, and the fields in which a large whole number is a `float`. A declaration travels as a guard that no object breaks. It is left out before the cluster has version 9, and if it would take the attempt over a limit. A gateway tells its sessions of the switch, so nobody has to connect again.
 
 | Other option | Why not |
 |---|---|

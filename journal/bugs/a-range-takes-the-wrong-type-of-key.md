@@ -14,4 +14,4 @@ A first fix fetched a sample at the `open` and before a write. A map that was fi
 
 **Cost.** The gateway takes apart each changed key of such a collection that it leaves out. A catch-up after a lost connection goes through the whole collection, though it sends only the range.
 
-**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and the three after it.
+**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and the three after it, and `OpenRangeTest.aCatchUpRemovesAllKeysOfAnotherFormThatHaveGone`.

@@ -4,7 +4,6 @@ import { Requests } from './connection/requests.js';
 import type { SocketOpener } from './connection/socket.js';
 import type { Tokens } from './connection/tokens.js';
 import { errorFor, refusalFor } from './errors.js';
-import { FIRST_VERSION_WITH_KEYS } from './kernel/selection.js';
 import { LeaseKeeper } from './lease-keeper.js';
 import type { ShortcutAnswer } from './shortcut/shortcut.js';
 import { type ShortcutListener, type ShortcutPolicy, Shortcuts } from './shortcut/shortcuts.js';
@@ -131,6 +130,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.#outages.onPulse(message);
       case 'holdBack':
         return this.calls.admission.holdBack();
+      case 'switched':
+        return this.calls.fetcher.onVersion(message.version);
       case 'commitLimit':
         this.calls.commitLimit = message.bytes;
         return;
@@ -204,7 +205,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   }
 
   #onWelcome({ owner, commitLimit, version = 0 }: Incoming<'welcome'>): void {
-    this.calls.fetcher.mayNameKeys ||= version >= FIRST_VERSION_WITH_KEYS;
+    this.calls.fetcher.onVersion(version);
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);

@@ -255,6 +255,7 @@ const toProcess: ToProcess[] = [
   { kind: 'packetPart', isLast: true, data: Uint8Array.of(18) },
   { kind: 'outOfTouch', gateways: ['127.0.0.1:7400'] },
   { kind: 'commitLimit', bytes: 3 << 20 },
+  { kind: 'switched', version: 9 },
   { kind: 'holdBack' },
   { kind: 'askReceipt' },
   { kind: 'frameEnd', view: time, probe: 128 },

@@ -1,6 +1,6 @@
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
-import { allOf, type Selection } from '../kernel/selection.js';
+import { allOf, FIRST_VERSION_WITH_KEYS, type Selection } from '../kernel/selection.js';
 import type { EarlierReads } from '../transaction/earlier-reads.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -28,7 +28,7 @@ const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
-  /** Whether a welcome has said that the cluster reads a selection of keys. */
+  /** Whether a gateway has said that the cluster reads a selection of keys. */
   mayNameKeys = false;
   readonly #places = new Map<string, Place>();
 
@@ -36,6 +36,10 @@ export class Fetcher {
     private readonly requests: Requests,
     private readonly earlierReads: EarlierReads,
   ) {}
+
+  onVersion(version: number): void {
+    this.mayNameKeys ||= version >= FIRST_VERSION_WITH_KEYS;
+  }
 
   /** Finds the share that has the name now. */
   async find(name: string, timeoutMs: number): Promise<ShareIdentity> {

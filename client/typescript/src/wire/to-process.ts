@@ -71,6 +71,7 @@ export type ToProcess =
       version?: number;
     }
   | { kind: 'commitLimit'; bytes: number }
+  | { kind: 'switched'; version: number }
   | { kind: 'bookmarks'; bookmarks: Bookmark[] }
   | { kind: 'goodbye'; problem: Problem }
   | { kind: 'failed'; request: number; problem: Problem }
@@ -180,6 +181,8 @@ function readMessage(input: Reader): ToProcess {
       };
     case 71:
       return { kind: 'commitLimit', bytes: input.varint() };
+    case 173:
+      return { kind: 'switched', version: input.varint() };
     case 2:
       return { kind: 'goodbye', problem: readProblem(input) };
     case 3:

@@ -215,6 +215,9 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             calls.onRefused(refused);
         } else if (message instanceof ToProcess.HoldBack) {
             calls.onHoldBack();
+        } else if (message instanceof ToProcess.Switched switched) {
+            connection.onSwitched(switched.version());
+            views.onSwitched();
         } else if (message instanceof ToProcess.CommitLimit limit) {
             calls.onCommitLimit(limit.bytes());
         } else if (message instanceof ToProcess.HotKey hint) {

@@ -10,6 +10,7 @@ import dev.hawser.RefusalReason;
 import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
 import dev.hawser.ShareNotOpenException;
+import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.raw.Raw;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class OutcomesTest extends ClientStory {
@@ -518,6 +520,22 @@ class OutcomesTest extends ClientStory {
 
         assertThat(gateway.takeAll(ToGateway.Submit.class)).isEmpty();
         assertThat(done(call)).isInstanceOf(Outcome.Refused.class).asString().contains("too large for the memory");
+    }
+
+    @Test
+    void typesAreDeclaredOnlyOnceTheClusterCanReadThat() {
+        var declaration = new Guard.FloatField(Key.of("slots"), "grams");
+        Consumer<Transaction> body = tx -> {
+            Raw.writer(tx, "yard").declare(declaration);
+            write(tx, "yard", tx.id().toString(), "full");
+        };
+        var unused = client.runAsync(body);
+        assertThat(submitted().parts().get(0).guards()).isEmpty();
+
+        gateway.send(new ToProcess.Switched(Guard.Declaration.FIRST_VERSION));
+
+        unused = client.runAsync(body);
+        assertThat(submitted().parts().get(0).guards()).containsExactly(declaration);
     }
 
     @Test

@@ -155,9 +155,13 @@ public final class Connection {
         return cluster;
     }
 
-    /** Tells whether a welcome has named the version. All servers then read it, and a cluster never goes back. Any thread may ask. */
+    /** Tells whether a gateway has named the version. All servers then read it, and a cluster never goes back. Any thread may ask. */
     public boolean speaks(int wanted) {
         return version >= wanted;
+    }
+
+    public void onSwitched(int newer) {
+        version = Math.max(version, newer);
     }
 
     public ToGateway.Hello completed(ToGateway.Hello hello) {
@@ -462,7 +466,7 @@ public final class Connection {
             addresses().onMovedOver(from.address());
         }
         cluster = welcome.cluster();
-        version = Math.max(version, welcome.version());
+        onSwitched(welcome.version());
         addresses().onWelcomed();
         failures.onWelcomed();
         probes.onWelcome();

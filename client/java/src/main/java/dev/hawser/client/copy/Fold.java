@@ -5,6 +5,7 @@ import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.kernel.values.SeenOffsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ final class Fold {
     private static final int PAGES_PER_PAUSE = 16;
 
     private final SortedChanges changes;
-    private final long offsetMarks;
+    private final SeenOffsets offsets;
     private final TreeEditor<byte[]> byBound;
     private final PageWriter writer = new PageWriter();
     private final Workpiece object = new Workpiece();
@@ -36,7 +37,7 @@ final class Fold {
         walk = new PageWalk(base.byBound, changes.key(0));
         size = base.size();
         bytes = base.bytes();
-        offsetMarks = base.offsetMarks | changes.offsetMarks();
+        offsets = changes.addOffsetsTo(base.offsets);
     }
 
     /** Runs the task after every few pages. */
@@ -55,7 +56,7 @@ final class Fold {
             }
             putPages(bound, writer.takePages());
         }
-        return new Pages(byBound.freeze(), size, bytes, offsetMarks);
+        return new Pages(byBound.freeze(), size, bytes, offsets);
     }
 
     /** Gives the writer the walk's page, with the changes that belong to it. */

@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.values.SeenOffsets;
 import dev.hawser.kernel.values.TimeSpellings;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * later versions and has no pointer to them, so holding one pins at most one old copy.
  */
 public final class Pages {
-    public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, 0, 0);
+    public static final Pages EMPTY = new Pages(onlyAnEmptyPage(), 0, 0, SeenOffsets.NONE);
 
     /** Counting a range anew costs less than keeping its count, unless it has more pages than this. */
     private static final int FEW_PAGES = 32;
@@ -30,16 +31,15 @@ public final class Pages {
     private final int size;
     private final long bytes;
 
-    /** See {@link TimeSpellings#offsetMark}. */
-    final long offsetMarks;
+    final SeenOffsets offsets;
 
     /** The large ranges that have been counted. Later versions take them over. Threads may race on this, which only repeats a count. */
     private volatile List<Count> counts = List.of();
 
     private record Count(KeyRange range, int objects) {}
 
-    Pages(Tree<byte[]> byBound, int size, long bytes, long offsetMarks) {
-        this.offsetMarks = offsetMarks;
+    Pages(Tree<byte[]> byBound, int size, long bytes, SeenOffsets offsets) {
+        this.offsets = offsets;
         this.byBound = byBound;
         this.size = size;
         this.bytes = bytes;
@@ -117,7 +117,7 @@ public final class Pages {
 
     /** Returns a key that has the same times in another spelling, or null. */
     public @Nullable Key otherSpellingOf(Key key) {
-        return new TimeSpellings(this::firstIn, offsetMarks).otherOf(key);
+        return new TimeSpellings(this::firstIn, offsets).otherOf(key);
     }
 
     public @Nullable Key lastIn(KeyRange range) {

@@ -3,7 +3,7 @@ package dev.hawser.client.copy;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.ChangeCursor;
-import dev.hawser.kernel.values.TimeSpellings;
+import dev.hawser.kernel.values.SeenOffsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -67,12 +67,12 @@ final class SortedChanges {
         return Arrays.compareUnsigned(array, keyStart(place), keyEnd(place), key.bytes(), 0, key.length()) < 0;
     }
 
-    long offsetMarks() {
-        long marks = 0;
+    SeenOffsets addOffsetsTo(SeenOffsets earlier) {
+        SeenOffsets all = earlier;
         for (int i = 0; i < count; i++) {
-            marks |= TimeSpellings.offsetMark(array, keyStart(places[i]), keyEnd(places[i]));
+            all = all.with(array, keyStart(places[i]), keyEnd(places[i]));
         }
-        return marks;
+        return all;
     }
 
     boolean repeatsKey(int index) {

@@ -19,7 +19,7 @@ final class Narrowings {
         this.connection = connection;
     }
 
-    void onWelcome() {
+    void sendAll() {
         byName.forEach(this::send);
     }
 

@@ -159,7 +159,7 @@ public final class Views {
     }
 
     public void onWelcome() {
-        narrowings.onWelcome();
+        narrowings.sendAll();
         for (int id : resumed) {
             if (!byId.containsKey(id)) {
                 connection.send(new ToGateway.Close(id));
@@ -505,6 +505,11 @@ public final class Views {
                 && shown.ranges().covers(ranges)
                 && share.ranges.covers(ranges)
                 && !share.mayChangeRanges();
+    }
+
+    /** The gateway can now be told the forms of the ranges too. */
+    public void onSwitched() {
+        narrowings.sendAll();
     }
 
     /** Adds the ranges of the share's holds to others. */

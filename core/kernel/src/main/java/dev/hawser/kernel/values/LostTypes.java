@@ -21,10 +21,24 @@ public final class LostTypes {
     /** Tells whether the fields have such a value in a place where the object has none. */
     public static boolean mayBeIn(byte[] fields, byte[] object) {
         try {
-            return mayBeIn(List.of(Slice.of(Tag.RECORD.with(fields))), List.of(Slice.of(Tag.RECORD.with(object))), 0);
+            return mayHaveTypedValue(object)
+                    && mayBeIn(
+                            List.of(Slice.of(Tag.RECORD.with(fields))), List.of(Slice.of(Tag.RECORD.with(object))), 0);
         } catch (MalformedException unreadable) {
             return false;
         }
+    }
+
+    /** Most objects have only numbers and texts, and need not be taken apart. */
+    private static boolean mayHaveTypedValue(byte[] object) {
+        for (ByteReader in = new ByteReader(object); in.hasMore(); ) {
+            in.skipBytes();
+            int value = in.skipBytes();
+            if (value < in.position() && object[value] > Tag.STRING.ordinal()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Takes the values of one place. All elements of a collection have the same place. */
@@ -34,8 +48,11 @@ public final class LostTypes {
         }
         if (replaces(written, Tag.FLOAT, stored, Tag.DECIMAL)
                 || replaces(written, Tag.STRING, stored, Tag.DECIMAL, Tag.UUID, Tag.INSTANT, Tag.DURATION)
-                || replaces(written, Tag.RECORD, stored, Tag.BYTES, Tag.SET, Tag.MAP)
-                || mayBeIn(elementsOf(written), elementsOf(stored), depth + 1)) {
+                || replaces(written, Tag.RECORD, stored, Tag.BYTES, Tag.SET, Tag.MAP)) {
+            return true;
+        }
+        List<Slice> elements = elementsOf(written);
+        if (!elements.isEmpty() && mayBeIn(elements, elementsOf(stored), depth + 1)) {
             return true;
         }
         NavigableMap<byte[], List<Slice>> storedFields = fieldsOf(stored);

@@ -71,6 +71,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Says that the cluster has switched to a version that the hello offered. The process may send its forms, and is answered as before. */
+    record Switched(int version) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(173).writeVarint(version);
+        }
+    }
+
     /** Ends a session. */
     record Goodbye(Problem problem) implements ToProcess {
         @Override
@@ -529,6 +537,7 @@ public sealed interface ToProcess extends Message {
         return switch (kind) {
             case 1 -> Welcome.read(0, in);
             case 120 -> Welcome.read(in.readInt(), in);
+            case 173 -> new Switched(in.readInt());
             case 71 -> new CommitLimit(in.readInt());
             case 2 -> new Goodbye(Problem.read(in));
             case 3 -> new Failed(in.readInt(), Problem.read(in));

@@ -24,7 +24,7 @@ class TimeSpellingsTest {
     private static final CollectionKey TUPLES = CollectionKey.of("visits", CollectionKind.TUPLE_MAP);
 
     private final NavigableSet<Key> stored = new TreeSet<>();
-    private long marks;
+    private SeenOffsets offsets = SeenOffsets.NONE;
 
     @Test
     void aKeyIsFoundInAnySpellingAndNoOtherIs() {
@@ -38,7 +38,7 @@ class TimeSpellingsTest {
             Function<LocalDateTime, Key> javasKey =
                     time -> keyOf.apply(isInstant ? FULL.format(time) + "Z" : time.toString());
             stored.clear();
-            marks = 0;
+            offsets = SeenOffsets.NONE;
             Map<Key, LocalDateTime> meanings = new HashMap<>();
             for (int i = random.nextInt(20); i >= 0; i--) {
                 LocalDateTime time = draw(random);
@@ -62,7 +62,8 @@ class TimeSpellingsTest {
     }
 
     @Test
-    void aMissAmongManyKeysWithoutOffsetsTakesAFewSteps() {
+    void aMissAmongManyKeysTakesAFewStepsThoughOneHasAnOffset() {
+        store(TEXTS.keyOf("1999-01-01T00:00:00+01:00"));
         for (int second = 0; second < 100_000; second += 2) {
             store(TEXTS.keyOf(FULL.format(START.plusSeconds(second)) + "Z"));
         }
@@ -95,7 +96,7 @@ class TimeSpellingsTest {
 
     private void store(Key key) {
         stored.add(key);
-        marks |= TimeSpellings.offsetMark(key.bytes(), 0, key.length());
+        offsets = offsets.with(key.bytes(), 0, key.length());
     }
 
     private TimeSpellings spellings() {
@@ -104,6 +105,6 @@ class TimeSpellingsTest {
                     Key next = stored.ceiling(range.from());
                     return next != null && range.contains(next) ? next : null;
                 },
-                marks);
+                offsets);
     }
 }

@@ -247,6 +247,7 @@ class WireVectorsTest {
         messages.put("packetPart", new ToProcess.PacketPart(true, Slice.of(new byte[] {18})));
         messages.put("outOfTouch", new ToProcess.OutOfTouch(List.of("127.0.0.1:7400")));
         messages.put("commitLimit", new ToProcess.CommitLimit(3 << 20));
+        messages.put("switched", new ToProcess.Switched(9));
         messages.put("holdBack", new ToProcess.HoldBack());
         messages.put("askReceipt", new ToProcess.AskReceipt());
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));

@@ -10,6 +10,7 @@ import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.kernel.values.SeenOffsets;
 import dev.hawser.kernel.values.TimeSpellings;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ public final class ShareObjects implements ShareView {
     private long heldBytes;
     private long deleteBytes;
     private long releasedBytes;
-    private long offsetMarks;
+    private SeenOffsets offsets = SeenOffsets.NONE;
 
     /** Returns about how much of the heap an object of this length takes in a share. An absent one has the length -1. */
     public static long heldBytes(int keyBytes, int objectBytes) {
@@ -98,7 +99,7 @@ public final class ShareObjects implements ShareView {
     }
 
     public TimeSpellings spellings() {
-        return new TimeSpellings(objects()::firstIn, offsetMarks);
+        return new TimeSpellings(objects()::firstIn, offsets);
     }
 
     /** Returns the highest time of any write so far. */
@@ -149,7 +150,7 @@ public final class ShareObjects implements ShareView {
 
     private void noteExistence(Key key, int bytesBefore, int bytesAfter, long time) {
         if (bytesBefore < 0 && bytesAfter >= 0) {
-            offsetMarks |= TimeSpellings.offsetMark(key.bytes(), 0, key.length());
+            offsets = offsets.with(key.bytes(), 0, key.length());
             forgetDelete(key);
         } else if (bytesBefore >= 0 && bytesAfter < 0) {
             rememberDelete(key, time);
@@ -196,7 +197,7 @@ public final class ShareObjects implements ShareView {
             int keyStart = chunk.position();
             chunk.skip(keyBytes);
             int keyEnd = chunk.position();
-            offsetMarks |= TimeSpellings.offsetMark(array, keyStart, keyEnd);
+            offsets = offsets.with(array, keyStart, keyEnd);
             long time = chunk.readVarint();
             int start = chunk.readBoolean() ? chunk.skipBytes() : -1;
             int end = chunk.position();

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory in a map. */
 final class ScriptedCatalog implements Catalog {
+    int clusterVersion = Versions.CLUSTER.newest();
+
     static final long CLUSTER = 42;
 
     private final List<ShareEntry> shares = new ArrayList<>();
@@ -176,7 +178,7 @@ final class ScriptedCatalog implements Catalog {
 
     @Override
     public int clusterVersion() {
-        return Versions.CLUSTER.newest();
+        return clusterVersion;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Hello;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
 import java.util.List;
@@ -168,6 +169,24 @@ class SessionsTest {
         process.takeOne(ToProcess.Closing.class);
         assertThat(process.goodbye()).isEqualTo(Code.TRY_ELSEWHERE);
         assertThat(drained).isDone();
+    }
+
+    @Test
+    void aSessionHearsOfTheSwitchToANewVersionOnlyIfItOfferedThat() {
+        scene.catalog.clusterVersion = Versions.CLUSTER.oldest();
+        var hello = new Hello(ToGateway.VERSION, 0, "", 0, List.of());
+        var older = new ScriptedProcess(scene);
+        var newer = new ScriptedProcess(scene);
+        older.say(hello);
+        newer.say(hello.speakingUpTo(Versions.CLIENT.newest()));
+        scene.runMillis(500);
+        assertThat(newer.take(ToProcess.Switched.class)).isEmpty();
+
+        scene.catalog.clusterVersion = Versions.CLUSTER.newest();
+        scene.runMillis(1_000);
+
+        assertThat(newer.takeOne(ToProcess.Switched.class).version()).isEqualTo(Versions.CLIENT.newest());
+        assertThat(older.take(ToProcess.Switched.class)).isEmpty();
     }
 
     private Code greet(ToGateway message) {

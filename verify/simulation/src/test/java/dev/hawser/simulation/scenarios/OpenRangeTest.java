@@ -137,6 +137,29 @@ class OpenRangeTest {
     }
 
     @Test
+    void aCatchUpRemovesAllKeysOfAnotherFormThatHaveGone() {
+        record Bay(int row, int tier) {}
+        record Cell(int row, int tier, int depth) {}
+        SharedMap<Bay, String> bays = office.share("share0").map("places", Bay.class, String.class);
+        SharedMap<Cell, String> cells = office.share("share0").map("places", Cell.class, String.class);
+        story.await(console.hawser().openAsync("share0", Range.of("places", new Bay(-2, 0), new Bay(-1, 0))));
+        run(office, tx -> cells.put(tx, new Cell(SLOTS, 0, 0), "x"));
+        story.passMillis(500);
+        assertThatThrownBy(() -> bays.get(now(), new Bay(-2, 0))).isInstanceOf(MappingException.class);
+
+        Runnable mend = story.cluster.network().partition(console.name()::equals, SimulatedServer::isServer);
+        story.passMillis(12_000);
+        run(office, tx -> cells.delete(tx, new Cell(SLOTS, 0, 0)));
+        run(office, tx -> IntStream.range(0, SLOTS).forEach(row -> bays.put(tx, new Bay(row, 0), "x".repeat(1_000))));
+        story.passMillis(15_000);
+        mend.run();
+        story.passMillis(5_000);
+
+        assertThat(bays.get(now(), new Bay(-2, 0))).isNull();
+        assertThat(receivedBytes).isLessThan(100_000);
+    }
+
+    @Test
     void theCopyFollowsItsHandlesAndAWatcherHearsOfNoDeletion() {
         Share first = open(0, 2);
         List<Integer> changed = watchKeys();

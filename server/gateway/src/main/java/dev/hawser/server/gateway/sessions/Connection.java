@@ -61,6 +61,10 @@ final class Connection implements Link.Listener {
     private @Nullable Session session;
     private List<String> gatewaysTold = List.of();
     private int commitLimitTold;
+
+    /** What the session would speak if the cluster had switched to it, or 0. */
+    private int awaitedVersion;
+
     private boolean closed;
 
     /** Counted in ticks, so that a gateway that was itself paused does not blame the process. */
@@ -327,6 +331,8 @@ final class Connection implements Link.Listener {
         gatewaysTold = catalog.gateways();
         commitLimitTold = services.fullHeaps().commitLimit();
         int version = Math.min(hello.newestVersion(), spokenVersions().newest());
+        int best = Math.min(hello.newestVersion(), Versions.CLIENT.newest());
+        awaitedVersion = best > version && !hello.isSecondSession() ? best : 0;
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
@@ -404,6 +410,7 @@ final class Connection implements Link.Listener {
             }
             tellOfGateways();
             tellOfCommitLimit();
+            tellOfSwitch();
             session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
             session.promptForLeases(silenceMicros);
             session.frames().tick();
@@ -426,6 +433,14 @@ final class Connection implements Link.Listener {
         if (!gateways.equals(gatewaysTold)) {
             gatewaysTold = gateways;
             outlet.send(new ToProcess.Gateways(gateways));
+        }
+    }
+
+    /** A session can outlast a rolling upgrade by months, and its process needs the new version for some of its checks. */
+    private void tellOfSwitch() {
+        if (awaitedVersion != 0 && awaitedVersion <= spokenVersions().newest()) {
+            outlet.send(new ToProcess.Switched(awaitedVersion));
+            awaitedVersion = 0;
         }
     }
 

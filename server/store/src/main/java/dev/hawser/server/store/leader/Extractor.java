@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Extractor {
     /** An extract ends once the search for other spellings has taken so many. */
-    private static final int MAX_STEPS = 10_000;
+    private static final int MAX_STEPS = 4_000;
 
     private final GroupContext context;
     private final GroupState state;

@@ -100,9 +100,14 @@ final class UnseenWrites {
                 }
             }
             KeyRange checked = null;
+            Set<Key> busyPuts = new HashSet<>();
             for (Write write : part.writes()) {
                 Key key = write.key();
-                if (mayNarrow(part.share(), write, floatsAt(key, floats), attempt.snapshot())) {
+                // A key's second put replaces only the first, and comparing each with a large object could take
+                // minutes.
+                boolean isSpared = write instanceof Change.Put
+                        && (decided.writtenAfter(part.share(), key, attempt.snapshot()) == null || !busyPuts.add(key));
+                if (!isSpared && mayNarrow(part.share(), write, floatsAt(key, floats), attempt.snapshot())) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), key);
                 }
                 boolean needsCheck = !(write instanceof Change.Delete)
