@@ -29,7 +29,6 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -77,21 +76,22 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         boolean backwards = query.choice("backwards", "false", "true").equals("true");
         KeyRange range = rangeOf(query, list.namesakes(), backwards);
         boolean isTyped = query.typed("from") != null || query.typed("to") != null;
-        return firstPage(
-                new Scan(share, keysOf(list.name(), kind), Integer.parseInt(limit), backwards, isTyped), range);
-    }
-
-    /** A request for entries, among the keys that its kind of collection can have. */
-    private record Scan(String share, KeyRanges keys, int limit, boolean backwards, boolean isTyped) {
-        /** Returns the least range that has all those of the keys which lie in the given one, or null if none does. */
-        @Nullable
-        KeyRange narrow(@Nullable KeyRange range) {
-            List<KeyRange> parts = range == null ? List.of() : keys.within(range);
-            return parts.isEmpty()
-                    ? null
-                    : new KeyRange(
-                            parts.get(0).from(), parts.get(parts.size() - 1).to());
-        }
+        var scan = new EntryScan(
+                keysOf(list.name(), kind),
+                Integer.parseInt(limit),
+                backwards,
+                selection -> fetch(share, selection, 0).thenApply(fetched -> {
+                    if (isTyped) {
+                        requireKeyType(share, fetched.extract());
+                    }
+                    return new EntryScan.Found(fetched.extract().range(), pagesOf(share, List.of(fetched)));
+                }));
+        return scan.firstPage(range)
+                .thenApply(found -> page(
+                        found.entries().stream()
+                                .map(entry -> asText(toJson(share, entry.key(), Values.copy(entry.object()))))
+                                .toList(),
+                        found.next()));
     }
 
     private static KeyRanges keysOf(String name, String kind) {
@@ -104,35 +104,6 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                     default -> CollectionKind.QUEUE;
                 });
         return KeyRanges.of(collection.rangesOfOtherTypes()).union(KeyRanges.of(List.of(collection.range())));
-    }
-
-    /** Collections of other kinds lie between the types of a map's keys, and are passed over. */
-    private CompletableFuture<Answer> firstPage(Scan scan, @Nullable KeyRange within) {
-        KeyRange range = scan.narrow(within);
-        if (range == null) {
-            return CompletableFuture.completedFuture(page(List.of(), null));
-        }
-
-        var selection = new Selection(range, scan.limit, scan.backwards);
-        return fetch(scan.share, selection, 0).thenCompose(fetched -> {
-            if (scan.isTyped) {
-                requireKeyType(scan.share, fetched.extract());
-            }
-            Pages pages = pagesOf(scan.share, List.of(fetched));
-            List<JsonNode> entries = new ArrayList<>();
-            for (KeyRange part : scan.keys.toList()) {
-                InOrder.scan(pages, part, (key, object) -> entries.add(asText(toJson(scan.share, key, object))));
-            }
-            if (scan.backwards) {
-
-                Collections.reverse(entries);
-            }
-            KeyRange rest = scan.narrow(selection.after(fetched.extract().range()));
-            return entries.isEmpty()
-                    ? firstPage(scan, rest)
-                    : CompletableFuture.completedFuture(
-                            page(entries, rest == null ? null : scan.backwards ? rest.to() : rest.from()));
-        });
     }
 
     CompletableFuture<Answer> find(Arguments query) {
