@@ -472,11 +472,12 @@ export class Hawser extends Handle {
 
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
-    const { connection, ids } = this.#engine;
-    this.#engine.leases.closeAll();
+    const { connection, ids, leases } = this.#engine;
+    const onceRead = leases.hasAny;
+    leases.closeAll();
     const last = ids.lastAcknowledgement();
     if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
-    connection.close('The connection has been closed.');
+    connection.close('The connection has been closed.', { onceRead });
   }
 
   async #open(names: string | readonly string[], create: boolean, ranges?: readonly Range[]): Promise<Share | Share[]> {

@@ -53,6 +53,11 @@ export class LeaseKeeper {
     if (this.#open.delete(lease)) this.#end(lease);
   }
 
+  /** Whether the cluster may still keep a lease for this connection. */
+  get hasAny(): boolean {
+    return this.#open.size + this.#closing.size + this.#beingChecked.size > 0;
+  }
+
   closeAll(): void {
     this.#repeatEnds();
     for (const lease of this.#open.keys()) this.close(lease);

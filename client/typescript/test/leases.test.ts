@@ -105,6 +105,25 @@ test('a lease ends though its close was lost with the link', async () => {
   await expect.poll(() => hawser.transact((tx) => controllers.has(tx, 'QC1'))).toBe(false);
 });
 
+// journal/bugs/closing-a-busy-connection-leaves-its-leases.md
+test('closing a connection ends its lease behind commits that are still going up', async () => {
+  const { hawser, controllers } = await controller('leases/busy');
+  const [holder, proxy] = await cluster.connectByProxy();
+  const share = await holder.open('leases/busy');
+  const lease = holder.lease(share.map('controllers'), 'QC1', { ttlMs: 3_600_000 });
+  await holder.transact((tx) => lease.acquire(tx, 'holder'));
+  const sentBefore = proxy.bytes.toGateway;
+
+  const upload = holder.transact((tx) => {
+    for (let photo = 0; photo < 12; photo++) share.map('photos').put(tx, `photo ${photo}`, 'x'.repeat(900_000));
+  });
+  while (proxy.bytes.toGateway < sentBefore + 10_000) await new Promise((resume) => setImmediate(resume));
+  holder.close();
+
+  await expect(upload).rejects.toThrow();
+  await expect.poll(() => hawser.transact((tx) => controllers.has(tx, 'QC1')), { timeout: 30_000 }).toBe(false);
+});
+
 // journal/bugs/acquire-does-not-wait-in-an-unopened-share.md
 test('acquire waits in a share that is not open', async () => {
   const first = await controller('leases/remote');

@@ -8,6 +8,7 @@ import { Bookmarks } from './bookmarks.js';
 import { Moment } from './moment.js';
 import { Probes } from './probes.js';
 import { MAX_NAMED_SHARES, RouteChooser, type Succession } from './route-chooser.js';
+import { closeOnceRead } from './farewell.js';
 import { Session, type SessionListener } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
@@ -203,13 +204,15 @@ export class Connection {
     this.#session?.flush();
   }
 
-  close(why: string): void {
+  /** With `onceRead`, what was sent may still reach the gateway. */
+  close(why: string, { onceRead = false } = {}): void {
     if (this.state === 'closed') return;
     clearInterval(this.#ticker);
     clearTimeout(this.#redial);
     this.#chooser.onSessionEnded();
     this.#closeFormer();
-    this.#session?.close();
+    if (onceRead && this.#session?.isWelcomed) closeOnceRead(this.#session, MAX_DEAD_LINK_TICKS * TICK_MS);
+    else this.#session?.close();
     this.#session = undefined;
     this.#trouble = { code: 'unavailable', text: why };
     this.state = 'closed';

@@ -389,6 +389,7 @@ public interface Hawser extends AutoCloseable {
     /**
      * Disconnects for good. Transactions in flight end as refused or unknown, and watchers of changes get no further call.
      * Held snapshots stay readable. The library's threads end with the last connection, and this waits a moment for them.
+     * If the connection has leases, this also waits until its gateway has read their ends, for 30 seconds at most.
      */
     @Override
     void close();

@@ -4,6 +4,7 @@ import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.OutcomeListener;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.connection.Farewell;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.net.ClientLoops;
 import dev.hawser.net.NettyDialer;
@@ -63,11 +64,11 @@ public final class Connector {
             var client = new HawserClient(settings, loop, dialer.apply(loop), mayBlock, outcomeListeners);
             Consumer<Throwable> onDeath = client::onLoopDied;
             loop.addDeathListener(onDeath);
-            CompletableFuture<Void> released = client.closed().thenRun(() -> {
+            CompletableFuture<Void> released = client.disconnected().thenRun(() -> {
                 loop.removeDeathListener(onDeath);
                 ClientLoops.release(loop);
             });
-            client.afterClose(() -> awaitThreads(released));
+            client.afterClose(() -> awaitThreads(client.closed(), released));
             return client;
         } catch (Throwable tokenSupplierFailed) {
             ClientLoops.release(loop);
@@ -75,10 +76,11 @@ public final class Connector {
         }
     }
 
-    private static void awaitThreads(CompletableFuture<Void> released) {
+    private static void awaitThreads(CompletableFuture<?> closed, CompletableFuture<Void> released) {
         try {
             if (NettyLoop.current() == null) {
-                released.get(1, TimeUnit.SECONDS);
+                closed.get(1, TimeUnit.SECONDS);
+                released.get(Farewell.LIMIT.toSeconds() + 1, TimeUnit.SECONDS);
                 ClientLoops.awaitEndIfUnused();
             }
         } catch (InterruptedException interrupted) {

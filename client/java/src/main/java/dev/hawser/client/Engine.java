@@ -54,6 +54,9 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     final CompletableFuture<@Nullable Void> connected = new CompletableFuture<>();
     final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
+    /** Is pending while a closed client's link stays, for the ends of its leases. */
+    CompletableFuture<@Nullable Void> farewell = CompletableFuture.completedFuture(null);
+
     private final GuardedLoop loop;
     private final Wakeups wakeups;
     private final Intake intake;
@@ -96,9 +99,14 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         if (connection.state() == ConnectionState.CLOSED) {
             return;
         }
+        boolean endsLeases = leases.hasAny();
         leases.closeAll();
         ids.lastAcknowledgement().ifPresent(connection::send);
-        connection.close(why);
+        if (endsLeases) {
+            farewell = connection.closeOnceRead(why);
+        } else {
+            connection.close(why);
+        }
         shortcuts.closeAll();
         inbox.close();
         calls.close();
@@ -136,6 +144,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } catch (RuntimeException | Error alsoFailed) {
             // The gateway ends a session that has fallen silent.
         }
+        farewell.complete(null);
         closed.complete(null);
     }
 

@@ -95,9 +95,14 @@ public final class HawserClient implements Hawser {
         return engine.connected;
     }
 
-    /** Completes on the loop, once the client has no more use for it. */
+    /** Completes on the loop, once the client has closed. */
     CompletableFuture<@Nullable Void> closed() {
         return engine.closed;
+    }
+
+    /** Completes on the loop, once the client has no more use for it. */
+    CompletableFuture<@Nullable Void> disconnected() {
+        return engine.closed.thenCompose(closed -> engine.farewell);
     }
 
     void onLoopDied(Throwable cause) {

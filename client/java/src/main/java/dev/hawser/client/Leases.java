@@ -93,6 +93,11 @@ final class Leases {
         repeatEnds();
     }
 
+    /** Tells whether the cluster may still keep a lease for this client. */
+    boolean hasAny() {
+        return !open.isEmpty() || !closing.isEmpty() || !beingChecked.isEmpty();
+    }
+
     void closeAll() {
         open.forEach(lease -> lease.tell(true));
         open.clear();

@@ -12,6 +12,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -301,6 +302,19 @@ public final class Connection {
             endSession(session);
         }
         health.close();
+    }
+
+    /** Closes likewise, but lets what was sent reach the gateway. The result completes when the link has ended too. */
+    public CompletableFuture<@Nullable Void> closeOnceRead(Problem why) {
+        Session last = session;
+        if (last == null || !last.isWelcomed()) {
+            close(why);
+            return CompletableFuture.completedFuture(null);
+        }
+        closeFormer();
+        forgetSession();
+        close(why);
+        return new Farewell(loop, last, tuning.tickMicros()).ended();
     }
 
     /** Made on first use, because shuffling needs the loop's randomness and the constructor runs on another thread. */
