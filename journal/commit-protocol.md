@@ -45,8 +45,8 @@ groups, where two attempts could wait for each other. Saying nothing is safe. Sa
 
 **A wrong guess: appends that share a mark.** The first draft let appends to a queue share a mark, since each gets its
 own key from its commit time. But an append across groups can be confirmed at a time above this group's `last`. A second
-append that starts afterwards then commits at a lower time, and the queue shows the two against real time. Only counter
-adds share marks now, with escrow for their bounds. Appends wait for each other's marks instead.
+append that starts afterwards then commits at a lower time, and the queue shows the two against real time. So only counter
+adds shared marks, with escrow for their bounds. Time rounds later closed that gap, and [appends share them again](bugs/blind-writes-across-groups-abort-each-other.md).
 
 **Doubts are objects.** A group whose partner has lost its majority must close past the undecided attempt, and tell
 subscribers which keys are unsettled. A new kind of message would have needed code in feeds, copies, net changes,

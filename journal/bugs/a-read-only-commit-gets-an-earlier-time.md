@@ -1,19 +1,19 @@
 # A commit that only reads gets an earlier time than one that returned before it began
 
-Reports: a tester. Harm: broken promise. State: open.
-
-**For users.** A transaction that only reads returns current values, but its commit's time can be earlier than that of a commit before it.
+Reports: a tester. Harm: broken promise. State: fixed.
 
 **Found by** the tester of a Java service.
 
 **How it showed.** One connection committed a write. Another then read a different share, and got the earlier time in 99 of 100 pairs.
 
-**Cause.** `Voter.onReadOnly` answers with the time of the attempt's snapshot.
+**Cause.** `Voter.onReadOnly` answered with the time of the attempt's snapshot.
 
-**What a fix takes.** It has not been built.
+**Fix.** An attempt that only reads waits for a time round, as any other does. The gateway names the next time in its `Check`. Each group stamps the batch that proves its lead with that time or a later one, and then validates. Reads that are current then hold from the snapshot through that time, so the group votes with it. Without rounds, the sole group takes the time after its last.
 
-- The gateway must learn a time round before it sends the check, and pass that time on in a new form of `Check`. Each group must reach that time before it validates, and vote with it. A sole group can vote with its last time.
-- Groups cannot simply vote with their own last times. The gateway takes the highest, and at that time the reads in another group may no longer hold.
-- The gateway must hurry a frame for the new time, as the client waits until its view holds the commit. A read would then wait for the groups of all its process's open shares.
+- Groups cannot vote with their own last times. The gateway takes the highest, at which the reads in another group may no longer hold. For the same reason it ignores a late yes that names another time.
+- A group turns back a check whose round was in an older set of stores.
+- The gateway hurries a frame for the new time.
 
-**Test.** `TimeOfAReadTest` is expected to fail.
+**Cost.** With several groups, a read takes a time round before it and one after it. It returns once the view has its time, so it waits for the groups of all its process's open shares, as a write does. `Check` has a new form in version 9 of the cluster's format, and until the switch a read commits at its snapshot. A body that touches nothing asks no server, and still has its snapshot's time.
+
+**Test.** `TimeOfAReadTest` failed before the fix. The simulation's model now demands the order of times of all commits, and replays reads at their commit's time.

@@ -10,11 +10,6 @@ Reports: a tester. Harm: lost data. State: fixed.
 
 **Fix.** The holder proves itself, by a guard on the note's token. Every other write of the entry ends the lease.
 
-**Cost.** A holder with a client of 0.4.0 that changes its value ends its lease, and leaves an ordinary entry. The changelog has the upgrade step. Its attempt has the same reads and writes as a rival's, so only the sender could tell them apart. Two ways to know that were considered, and not built:
-
-- The leader could remember which process wrote the note. It would forget with each change of leader, and so in every rolling upgrade.
-- A gateway knows which tokens a session keeps. But an attempt may take a shortcut through another gateway.
-
-With either, a rival on the holder's connection would still lose its write.
+**Cost.** At first [a holder with a client of 0.4.0 lost its lease](an-old-holder-loses-its-lease.md) when it changed its value.
 
 **Test.** `LeaseTest.itsEndSparesAnotherWritersValue`, in the case `afterALook`, failed before the fix. `leases.test.ts` checks that TypeScript's holder proves itself.

@@ -1,15 +1,20 @@
 # Updates and appends that read nothing abort each other across groups
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of stress.
 
 **How it showed.** Hundreds of writers each updated one object and appended to one queue in another group. A fifth of their calls were aborted as `CONFLICT`. With both shares in one group, all committed.
 
-**Cause.** An update, an append or a change of a list has an exclusive claim, since their order shows. A group that does not vote last holds that claim until the decision. With a contended key in each of two groups, one of them is always held, so the writers pass one at a time, and those that reach their deadline are aborted.
+**Cause.** An update, an append or a change of a list had an exclusive claim, since their order shows. A group that does not vote last holds that claim until the decision. With a contended key in each of two groups, one of them is always held, so the writers pass one at a time, and those that reach their deadline are aborted.
 
-**Why it is open.** Nothing was tried. Several prepared writers of one key would have to be applied in the order of their commit times, which are not known when they are prepared. That changes what a group votes on, how it applies decisions, the values that updates return, the checks of sizes and unique values, and the doubts that clients show. It needs a new model of the protocol first. Calling these aborts an overload would only rename them.
+**Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
+The last vote now goes to a group with a computed update or a change of a list, before one that only has appends.
 
-**Test.** `CommutingAcrossSharesTest.appendsToAQueueInEachOfTwoGroupsNeverLose` is expected to fail.
+**Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. No format has changed.
 
-**For users.** Transactions that update or append to the same keys in two groups pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.
+**What is left.** Contended updates or lists in each of two groups. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
+
+**Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` failed before the fix. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
+
+**For users.** Transactions that update the same objects or lists in each of two groups pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.

@@ -1,7 +1,9 @@
-# Tests that changed with the witnesses' gaps and the short owners
+# Tests that changed with the fixes of the commit protocol
 
 | Test | Change | Why |
 |---|---|---|
 | `GatewayAffinityTest.aLostGroupMakesNoGatewayCopyItsNeighboursShares` | It takes its first count once the gateways have evened out their loads. The fault and the demand are the same | The test was wrong. Gateways begin to move processes 15 s after their start, which fell into the outage. Its failing seed gives the very same counts with no fault at all. The test still fails if gateways copy shares for a process that only asks |
 | `BusyGatewayTest.theOnsetOfACrushingOverload…` | It runs two more seeds | [They failed](../bugs/a-pulse-waits-twice-in-a-late-lane.md) |
 | `AccessTest.subjectsWhoseNumbersBeginAlike…` | Its scripted cluster says that the stored id is from before the upgrade | [Only such an id may have a short owner](../bugs/two-identities-share-a-short-owner.md) |
+| `ApplierTest.appendsDoNotShareAMark` | It is now `appendsShareAMarkOnlyWithEachOther`, and demands that any other writer of the queue is blocked | It demanded [the bug](../bugs/blind-writes-across-groups-abort-each-other.md) |
+| `Model.checkOrderOfTimes` | It judges commits that only read too | [They had earlier times](../bugs/a-read-only-commit-gets-an-earlier-time.md) |

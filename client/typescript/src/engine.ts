@@ -86,7 +86,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   }
 
   areAllSharesCurrent(): boolean {
-    return this.#intake.takesEntriesAhead && this.views.wantedShares.length === this.#intake.openShares.length;
+    return this.#intake.takesEntriesAhead;
   }
 
   onSuccessor(view: number, shares: number[]): void {

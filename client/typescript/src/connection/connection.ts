@@ -33,7 +33,7 @@ export interface ConnectionListener {
   holdings(): { view: number; shares: number[] };
   /** Says the same, so that a gateway gets ready for it. This changes nothing in the process. */
   heldShares(): { view: number; shares: number[] };
-  /** Tells whether no share is joining or aside, so that a session which begins beside the present one could take over. */
+  /** Tells whether no share is joining, so that a session which begins beside the present one could take over. */
   areAllSharesCurrent(): boolean;
   /** Such a session has become the main one, and its welcome follows. Its frames start at this view. */
   onSuccessor(view: number, shares: number[]): void;

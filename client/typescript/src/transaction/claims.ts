@@ -18,7 +18,7 @@ export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
     ...writes.map((write): Claim => ({
       share,
       span: spanOf(write, snapshot),
-      mode: write.kind === 'add' ? 'commute' : 'write',
+      mode: write.kind === 'add' || write.kind === 'append' ? 'commute' : 'write',
     })),
   ]);
 }

@@ -99,10 +99,8 @@ public final class Intake {
 
     /** Returns what starts the next main session while the present one goes on, or null unless that could be trimmed like a shortcut. */
     public ToGateway.@Nullable Hello successorsHello(long cluster, String token) {
-        List<Integer> shares = openShares();
-        boolean isSteady = views.holdsNothing()
-                ? !isOpening.getAsBoolean()
-                : takesEntriesAhead() && views.sharesAside().isEmpty();
+        List<Integer> shares = wantedShares();
+        boolean isSteady = views.holdsNothing() ? !isOpening.getAsBoolean() : takesEntriesAhead();
         return isSteady && shares.size() <= MAX_NAMED_SHARES
                 ? new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares)
                 : null;

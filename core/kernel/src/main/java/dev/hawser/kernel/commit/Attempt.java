@@ -44,6 +44,10 @@ public record Attempt(
         return new Attempt(id, number, rank, snapshot, acknowledgement, parts, given);
     }
 
+    public Attempt withParts(List<Part> others) {
+        return new Attempt(id, number, rank, snapshot, acknowledgement, others, digest);
+    }
+
     /** Returns the share of a part, without decoding that. */
     public int shareOf(int part) {
         return parts instanceof PlainParts plain

@@ -18,7 +18,7 @@ public record Claim(int share, Span span, Mode mode) {
     /** How keys are used. */
     public enum Mode {
         READ,
-        /** A counter's adds and bounds, whose order among themselves cannot be observed. */
+        /** A counter's adds and bounds, or a queue's appends, which may be applied in any order. */
         COMMUTE,
         WRITE;
 
@@ -89,8 +89,8 @@ public record Claim(int share, Span span, Mode mode) {
 
     public static Claim of(int share, Write write, long snapshot) {
         if (write instanceof Write.Append) {
-            // Appends do not commute: a queue shows their order, which must agree with real time.
-            return new Claim(share, Effects.appendsAfter(write.key(), snapshot), Mode.WRITE);
+            // An append's key is made of its commit's time, so the queue is the same whichever is applied first.
+            return new Claim(share, Effects.appendsAfter(write.key(), snapshot), Mode.COMMUTE);
         }
         if (write instanceof Write.Place || write instanceof Write.Unplace) {
             return new Claim(share, new ListOrder(write.key()).keys(), Mode.WRITE);

@@ -24,10 +24,11 @@ import java.util.List;
 public final class EncodedParts extends AbstractList<Part> implements EncodedList {
     private static final int WRITES = 1;
     private static final int READS = 2;
-    private static final int CHANGES_AN_ORDER = 4;
+    private static final int CHANGES_A_LIST = 4;
     private static final int DOES_MORE_THAN_DELETE = 8;
     private static final int GUARDS = 16;
     private static final int COMPUTES = 32;
+    private static final int APPENDS = 64;
 
     /** A part's row has its share, its traits, and where it starts. */
     private static final int ROW_LENGTH = 3;
@@ -110,9 +111,12 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         return (traits(part) & WRITES) != 0;
     }
 
-    /** See {@link dev.hawser.kernel.objects.Write#changesAnOrder}. */
-    public boolean changesAnOrder(int part) {
-        return (traits(part) & CHANGES_AN_ORDER) != 0;
+    public boolean appends(int part) {
+        return (traits(part) & APPENDS) != 0;
+    }
+
+    public boolean changesAList(int part) {
+        return (traits(part) & CHANGES_A_LIST) != 0;
     }
 
     public boolean computes(int part) {
@@ -218,18 +222,18 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
                 }
                 case Write.APPEND -> {
                     fields(false);
-                    traits |= CHANGES_AN_ORDER;
+                    traits |= APPENDS;
                 }
                 case Write.PLACE -> {
                     int elementBytes = key();
                     in.readEnum(WHERES);
                     keyBytes += Math.max(elementBytes, key());
                     in.readBoolean();
-                    traits |= CHANGES_AN_ORDER;
+                    traits |= CHANGES_A_LIST;
                 }
                 case Write.UNPLACE -> {
                     keyBytes += key();
-                    traits = CHANGES_AN_ORDER;
+                    traits = CHANGES_A_LIST;
                 }
                 default -> throw new MalformedException("unknown kind of write " + kind);
             }

@@ -83,7 +83,11 @@ class EncodedPartsTest {
             assertThat(encode(List.of(walked.get(i), Part.read(in)))).isEqualTo(encode(List.of(part, part)));
             in.expectEnd();
             assertThat(walked.share(i)).isEqualTo(part.share());
-            assertThat(List.of(walked.isEmpty(i), walked.reads(i), walked.writes(i), walked.changesAnOrder(i)))
+            assertThat(List.of(
+                            walked.isEmpty(i),
+                            walked.reads(i),
+                            walked.writes(i),
+                            walked.appends(i) || walked.changesAList(i)))
                     .isEqualTo(List.of(
                             part.isEmpty(),
                             !part.reads().isEmpty(),

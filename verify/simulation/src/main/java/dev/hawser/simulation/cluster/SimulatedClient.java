@@ -6,8 +6,10 @@ import dev.hawser.Snapshot;
 import dev.hawser.client.ClientSettings;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
@@ -24,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An application's process, with the real client library in it. */
@@ -40,6 +43,7 @@ public final class SimulatedClient {
     private final Map<String, Share> handles = new HashMap<>();
     private final Map<String, Share> remotes = new TreeMap<>();
     private final Set<String> open = new TreeSet<>();
+    private UnaryOperator<byte[]> rewrite = UnaryOperator.identity();
 
     /** Bodies wait for up to {@code bodyLagMicros} on a loop of their own, or with 0, run on the connection's. */
     SimulatedClient(
@@ -58,7 +62,22 @@ public final class SimulatedClient {
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
         var settings = new ClientSettings(
                 gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, bodies, true, true, operator, tuning);
-        this.hawser = HawserClient.start(settings, connection, cluster.links().dialer(process, connection));
+        Dialer dialer = cluster.links().dialer(process, connection);
+        this.hawser = HawserClient.start(
+                settings,
+                connection,
+                (address, listener) ->
+                        new RewritingLink(dialer.dial(address, listener), packet -> rewrite.apply(packet)));
+    }
+
+    /** Changes each message that it sends from now on, as to play a client of another release. */
+    public void rewriteMessages(UnaryOperator<Message> change) {
+        rewrite = packet -> {
+            var out = new ByteWriter();
+            Wiretap.unpack(true, packet)
+                    .forEach(message -> change.apply(message).write(out));
+            return out.toArray();
+        };
     }
 
     public String name() {

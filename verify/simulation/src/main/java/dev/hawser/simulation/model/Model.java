@@ -129,10 +129,10 @@ public final class Model {
         }
     }
 
-    /** Throws if a writer has no later time than a commit that was confirmed before it began. Outcomes that are unknown do not matter. */
+    /** Throws if a commit has no later time than one that was confirmed before it began. Outcomes that are unknown do not matter. */
     public void checkOrderOfTimes() {
-        for (Committed later : writers) {
-            for (Committed earlier : commits) {
+        for (Committed later : commits) {
+            for (Committed earlier : later.attempt().steps().isEmpty() ? List.<Committed>of() : commits) {
                 Violation.require(
                         earlier.confirmedNanos() >= later.beganNanos() || earlier.time() < later.time(),
                         () -> later + " has no later time than " + earlier + ", which had been confirmed");

@@ -272,7 +272,7 @@ public final class IndexAudit {
         int first = 0;
         int last = commits.size();
         for (int i = commits.size() - 1; i >= 0; i--) {
-            // One that changes nothing may have only read, and has then committed at its snapshot.
+            // One that changes nothing may have only read, and then its place among the others does not show.
             if (!states.get(i).equals(states.get(i + 1))) {
                 first = commits.get(i).endedNanos < claim.askedNanos ? Math.max(first, i + 1) : first;
                 last = commits.get(i).beganNanos > claim.answeredNanos ? i : last;

@@ -8,6 +8,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -81,18 +82,32 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
     void norDoesItWhileAnotherShareOfTheProcessIsUnavailable() {
         story.cluster.silenceGroup(story.stage.groupOf("share1"));
 
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160));
     }
 
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
+    void norWhileTheProcessIsOpeningAShare() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
+            Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskCopy);
+            var unused = writer.client.open(List.of("large"));
+            story.passMillis(500);
+        });
+    }
+
     private void assertAllCommitInViewDuringAStop(Duration deadline) {
+        assertAllCommitInViewDuringAStop(deadline, writer -> {});
+    }
+
+    private void assertAllCommitInViewDuringAStop(Duration deadline, Consumer<Writer> beforeTheStop) {
         Writer writer =
                 crowd.all.stream().filter(this::isAtTheGateway).findFirst().orElseThrow();
         moveAway();
         story.passMillis(5_000);
+        beforeTheStop.accept(writer);
         List<CompletableFuture<Outcome<Void>>> calls = new ArrayList<>();
 
         gateway.stop();

@@ -7,12 +7,15 @@ import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.Update;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many processes each change an object of their own, and in the same transaction one collection in another group. */
@@ -81,17 +84,43 @@ class CommutingAcrossSharesTest {
         assertThat(watcher.hawser().snapshot().time() - before).isLessThan(Micros.ofMillis(2_020));
     }
 
+    @ParameterizedTest
+    @CsvSource({"append, append", "append, update", "update, append", "append, place"})
+    void appendsNeverLoseBesideABlindWriteInAnotherGroup(String first, String second) {
+        assertThatAllCommitAtOnce(first, second);
+    }
+
     @Test
     @ExpectedToFail(
             value = "journal/bugs/blind-writes-across-groups-abort-each-other.md",
             withExceptions = AssertionError.class)
-    void appendsToAQueueInEachOfTwoGroupsNeverLose() {
+    void updatesOfAnObjectInEachOfTwoGroupsNeverLose() {
+        assertThatAllCommitAtOnce("update", "update");
+    }
+
+    record Total(long lifts) {}
+
+    private static void write(String how, Writer writer, String share, Transaction tx) {
+        switch (how) {
+            case "append" -> writer.share(share).queue("work", String.class).append(tx, "lift");
+            case "place" -> writer.share(share).list("jobs", String.class).append(tx, writer.client.name(), "lift");
+            default -> writer.share(share).map("totals", Total.class).update(tx, "all", Update.add("lifts", 1));
+        }
+    }
+
+    private void assertThatAllCommitAtOnce(String first, String second) {
+        Writer founder = crowd.all.get(0);
+        story.await(founder.client
+                .hawser()
+                .runAsync(tx -> story.shares.forEach(
+                        share -> founder.share(share).map("totals", Total.class).put(tx, "all", new Total(0)))));
+        story.passMillis(500);
         var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(100));
 
         var outcomes = crowd.all.stream()
                 .map(writer -> writer.client.hawser().runAsync(options, tx -> {
-                    writer.share("share0").queue("work", String.class).append(tx, "lift");
-                    writer.share("share1").queue("bills", String.class).append(tx, "lift");
+                    write(first, writer, "share0", tx);
+                    write(second, writer, "share1", tx);
                 }))
                 .toList();
 

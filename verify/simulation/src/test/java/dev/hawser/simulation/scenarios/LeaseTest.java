@@ -9,8 +9,10 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.peers.ToGroup;
@@ -46,8 +48,12 @@ class LeaseTest {
         }
 
         Controller(Scenario story, Duration timeToLive) {
+            this(story, timeToLive, story.connect());
+        }
+
+        Controller(Scenario story, Duration timeToLive, SimulatedClient client) {
             this.story = story;
-            client = story.connect();
+            this.client = client;
             cranes = client.share("share0").map("cranes", String.class);
             lease = client.hawser().lease(cranes, "QC1", timeToLive);
         }
@@ -215,6 +221,72 @@ class LeaseTest {
         holder.lease.close();
         story.passMillis(400);
         assertThat(holder.isTaken()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aHolderOfTheLastReleaseKeepsItWhenItChangesItsValue(int groups) {
+        var story = new Scenario(3, 3, groups);
+        var isQuiet = new AtomicBoolean();
+        Controller holder = ofTheLastRelease(story, isQuiet);
+        assertThat(holder.tryAcquire()).isTrue();
+        holder.run(tx -> holder.lease.acquire(tx, "idle"));
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+
+        // Its TypeScript client does not speak of its leases to a new gateway until they are due.
+        isQuiet.set(true);
+        story.leaderOf("share0").cutPower();
+        story.gateway().kill();
+        story.gateway().start();
+        var change = holder.client.hawser().runAsync(tx -> {
+            holder.lease.acquire(tx, "lifting");
+            holder.client.share("share" + (groups - 1)).counter("lifts").add(tx, 1);
+        });
+        story.passMillis(4_000);
+        isQuiet.set(false);
+
+        assertThat(story.await(change)).isInstanceOf(Outcome.Committed.class);
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+        holder.lease.close();
+        story.passMillis(2_000);
+        assertThat(holder.isTaken()).isFalse();
+    }
+
+    @Test
+    void aRivalOfTheLastReleaseKeepsWhatItWritesAfterALook() {
+        var story = new Scenario(3, 3, 1);
+        Controller holder = ofTheLastRelease(story, new AtomicBoolean());
+        Controller rival = ofTheLastRelease(story, new AtomicBoolean());
+        assertThat(holder.tryAcquire()).isTrue();
+        story.passMillis(200);
+
+        rival.run(tx -> {
+            rival.lease.tryAcquire(tx, "rival");
+            rival.cranes.put(tx, "QC1", "by hand");
+        });
+        holder.lease.close();
+        story.passMillis(2_000);
+
+        assertThat(rival.isTaken()).isTrue();
+    }
+
+    /** Returns one that speaks the oldest protocol, and guards no token. */
+    private static Controller ofTheLastRelease(Scenario story, AtomicBoolean isQuiet) {
+        SimulatedClient client = story.cluster.newClient(20, story.cluster.gateways());
+        client.rewriteMessages(message -> {
+            if (message instanceof ToGateway.Hello hello) {
+                return hello.speakingUpTo(hello.version());
+            } else if (message instanceof ToGateway.Submit submit) {
+                List<Part> parts = submit.attempt().parts().stream()
+                        .map(part -> new Part(part.share(), part.reads(), List.of(), part.writes()))
+                        .toList();
+                return new ToGateway.Submit(submit.attempt().withParts(parts), submit.groups(), submit.label());
+            }
+            return message instanceof ToGateway.KeepLease word && isQuiet.get()
+                    ? new ToGateway.KeepLease(word.share(), 0, false)
+                    : message;
+        });
+        return new Controller(story, Duration.ofSeconds(20), story.cluster.connect(client, story.shares));
     }
 
     @Test

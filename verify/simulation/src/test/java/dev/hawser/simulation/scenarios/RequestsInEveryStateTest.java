@@ -9,18 +9,24 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -30,38 +36,85 @@ class RequestsInEveryStateTest {
     record Box(String number) {}
 
     enum State {
-        DIRECTORY_DOWN("create delete list"),
-        OTHER_GROUP_DOWN("resolve-unused"),
-        SHARES_MOVING("delete"),
-        MOVED_WITHOUT_THE_DIRECTORY("create delete list"),
-        READ_ONLY("commit commit-unopened create delete");
+        HEALTHY("", ""),
+        DIRECTORY_DOWN("create delete list locate", ALL_BUT_STATUS),
+        OTHER_GROUP_DOWN("resolve-unused", ""),
+        SHARES_MOVING("delete", ""),
+        MOVED_WITHOUT_THE_DIRECTORY("create delete list locate", ALL_BUT_STATUS),
+        FULL("commit commit-unopened create lease", "grow merge"),
+        READ_ONLY("commit commit-unopened create delete delete-entry lease", "grow");
 
         private final String failing;
+        private final String failingCommands;
 
-        State(String failing) {
+        State(String failing, String failingCommands) {
             this.failing = failing;
+            this.failingCommands = failingCommands;
         }
     }
 
     private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old");
 
-    private final Scenario story = new Scenario(3, 3, 2);
+    private static final String ALL_BUT_STATUS =
+            "shares indexes revocations create-index drop-index revoke move drain undrain reopen grow merge call-off-merge"
+                    + " start-read-only stop-read-only remove";
+
+    private final Scenario story = new Scenario(3, 4, 2);
     private final SimulatedClient client = story.connect("yard/open");
     private final Operator operator = new Operator(story, client);
+
+    @BeforeEach
+    void makeSharesAndAnIndex() {
+        story.await(story.connect().open(SHARES));
+        moveAllTo(1);
+        operator.awaitStatus(status -> status.movingShares().isEmpty());
+        story.await(client.hawser().adminAsync("create-index", Json.write(index("numbers"))));
+    }
+
+    private static IndexDefinition index(String name) {
+        return new IndexDefinition(name, "yard/*", "slots", "number", false);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void andSoItIsWithAnOperatorsCommands(State state) {
+        enter(state);
+        story.passMillis(3_000);
+        Map<String, Object> commands = new LinkedHashMap<>();
+        List.of("status", "shares", "indexes", "revocations").forEach(name -> commands.put(name, Map.of()));
+        commands.put("create-index", index("more"));
+        commands.put("drop-index", index("numbers"));
+        commands.put("revoke", new Revocation(Revocation.Kind.SUBJECT, "clerk", 1, Integer.MAX_VALUE));
+        commands.put("move", Order.forMove("old", 2));
+        commands.put("drain", Order.forServer(4));
+        commands.put("undrain", Order.forServer(4));
+        commands.put("reopen", Map.of());
+        commands.put("grow", Order.forGroups(3));
+        List.of("merge", "call-off-merge", "start-read-only", "stop-read-only")
+                .forEach(name -> commands.put(name, Map.of()));
+        commands.put("remove", Order.forServer(4));
+
+        Map<String, Throwable> refusals = new LinkedHashMap<>();
+        commands.forEach((name, arguments) -> story.cluster.await(
+                client.hawser().adminAsync(name, Json.write(arguments)).exceptionally(refusal -> {
+                    refusals.put(name, refusal);
+                    return "";
+                }),
+                Micros.ofSeconds(11),
+                name + " is answered by its deadline"));
+
+        assertThat(String.join(" ", refusals.keySet())).as("%s", refusals).isEqualTo(state.failingCommands);
+    }
 
     @ParameterizedTest
     @EnumSource
     void onlyWhatTheManualNamesFails(State state) {
         var hawser = client.hawser();
-        story.await(story.connect().open(SHARES));
-        moveAllTo(1);
-        operator.awaitStatus(status -> status.movingShares().isEmpty());
-        story.await(hawser.adminAsync(
-                "create-index", Json.write(new IndexDefinition("numbers", "yard/*", "slots", "number", false))));
         var open = client.share("yard/open").map("slots", Box.class);
         var unopened = story.await(client.findRemote("yard/unopened")).map("slots", Box.class);
         TransactionId used = hawser.newTransactionId();
         story.await(hawser.runAsync(TransactionOptions.DEFAULT.withId(used), tx -> open.put(tx, "a", new Box("X"))));
+        story.await(hawser.runAsync(tx -> open.put(tx, "spare", new Box("S"))));
         enter(state);
         story.passMillis(3_000);
 
@@ -70,18 +123,24 @@ class RequestsInEveryStateTest {
         requests.put("create-existing", story.cluster.newClient(0).open(List.of("yard/open")));
         requests.put("commit", hawser.runAsync(tx -> open.put(tx, "b", new Box("Y"))));
         requests.put("commit-unopened", hawser.runAsync(tx -> unopened.put(tx, "c", new Box("Z"))));
+        requests.put("commit-of-reads", hawser.transactAsync(tx -> open.get(tx, "never")));
+        requests.put("delete-entry", hawser.runAsync(tx -> open.delete(tx, "spare")));
+        var lease = hawser.lease(open, "leased", Duration.ofSeconds(5));
+        requests.put("lease", hawser.runAsync(tx -> lease.acquire(tx, new Box("L"))));
+        requests.put("locate", hawser.locateAsync("yard/open"));
+        requests.put("remote", story.cluster.connect(List.of()).findRemote("yard/unopened"));
         requests.put("fetch", hawser.fetchAsync(unopened::size));
         requests.put("find", hawser.findAsync("numbers", "X"));
         requests.put("resolve", hawser.resolveAsync(used));
         requests.put("resolve-unused", hawser.resolveAsync(hawser.newTransactionId()));
         requests.put("create", story.cluster.newClient(0).open(List.of("new")));
         requests.put("delete", hawser.deleteAsync("old"));
-        requests.put("list", hawser.adminAsync("shares", "{}"));
-        requests.put("status", hawser.adminAsync("status", "{}"));
+        requests.put("list", hawser.listAsync(""));
+        requests.put("status", story.cluster.connect(List.of()).hawser().adminAsync("status", "{}"));
         story.passMillis(2_000);
 
         requests.values().removeIf(RequestsInEveryStateTest::hasWorked);
-        assertThat(String.join(" ", requests.keySet())).isEqualTo(state.failing);
+        assertThat(String.join(" ", requests.keySet())).as("%s", requests).isEqualTo(state.failing);
     }
 
     @Test
@@ -111,8 +170,26 @@ class RequestsInEveryStateTest {
                 story.cluster.silenceGroup(Directory.GROUP);
                 mend.run();
             }
+            case HEALTHY -> {}
+            case FULL -> fill();
             case READ_ONLY -> story.await(client.hawser().adminAsync("start-read-only", "{}"));
         }
+    }
+
+    private void fill() {
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.setHeapBytes(8 << 20);
+            store.kill();
+            store.start();
+            story.passMillis(3_000);
+        }
+        var ballast = client.share("yard/open").queue("ballast", String.class);
+        Outcome<?> outcome;
+        do {
+            outcome = story.await(client.hawser().runAsync(tx -> ballast.append(tx, "x".repeat(20_000))));
+            story.passMillis(50);
+        } while (outcome instanceof Outcome.Committed);
+        assertThat(outcome).asString().contains("FULL");
     }
 
     private Runnable beginStalledMoves() {

@@ -4,17 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.simulation.cluster.SimulatedClient;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit that begins after another has returned gets the later time, even if it only reads. */
 class TimeOfAReadTest {
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-read-only-commit-gets-an-earlier-time.md",
-            withExceptions = AssertionError.class)
-    void inAnotherProcessAndAnotherShare() {
-        var story = new Scenario(3, 3, 2);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void inAnotherProcessAndAnotherShare(int groups) {
+        var story = new Scenario(3, 3, groups);
         SimulatedClient writer = story.connect("share0");
         SimulatedClient reader = story.connect("share1");
 
@@ -24,7 +22,8 @@ class TimeOfAReadTest {
             var read = (Outcome.Committed<?>)
                     story.await(reader.hawser().runAsync(reader.share("share1").counter("moves")::get));
 
-            assertThat(read.time()).isGreaterThanOrEqualTo(write.time());
+            assertThat(read.time()).isGreaterThan(write.time());
+            assertThat(reader.hawser().snapshot().time()).isGreaterThanOrEqualTo(read.time());
         }
     }
 }

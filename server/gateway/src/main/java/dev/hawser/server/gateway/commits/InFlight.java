@@ -12,10 +12,12 @@ import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Tally;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,13 @@ final class InFlight {
 
     long rank;
     long takenAtMicros;
+    long snapshot;
+
+    /** Whether it must get a later time than all that was confirmed before it. Servers of 0.4.0 cannot do that for one that only reads. */
+    boolean isOrdered;
+
+    /** If it only reads, and in several groups, the time at which all of them are asked to find its reads current. */
+    OptionalLong commonTime = OptionalLong.empty();
 
     /** Whether the groups are only asked for the votes that another copy may have got. */
     boolean withdrawn;
@@ -86,6 +95,16 @@ final class InFlight {
         this.afterVerdict = afterVerdict;
         this.groups = groups;
         this.shares = shares;
+    }
+
+    /** One that only reads may commit at its snapshot, a time that is the process's own and must go no further. */
+    boolean isServersTime(long commitTime) {
+        return writes || commitTime > snapshot;
+    }
+
+    /** A late yes to an earlier copy says nothing of the reads at this copy's time. */
+    boolean isForAnotherTime(Vote vote) {
+        return commonTime.isPresent() && vote instanceof Vote.Yes yes && yes.proposal() != commonTime.getAsLong();
     }
 
     boolean fitsABundle() {

@@ -16,6 +16,7 @@ import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -40,9 +41,9 @@ final class Split {
     private boolean readsDoubtfulCopy;
 
     /** Takes an attempt with the share of each of its parts. */
-    Split(Caller caller, ToGateway.Submit submit, int digest, UsedShare[] shares) {
+    Split(Caller caller, ToGateway.Submit submit, Attempt whole, UsedShare[] shares) {
         this.shares = shares;
-        whole = submit.attempt().withDigest(digest);
+        this.whole = whole;
         parts = EncodedParts.of(whole.parts());
         author = new Author(caller.identity().name(), submit.label());
         groupOfPart = new int[shares.length];
@@ -109,7 +110,7 @@ final class Split {
     }
 
     /** Returns the message for one of the {@link #groups}. */
-    ToGroup messageFor(int group, int lane, long rank, TimeRounds.Learned after) {
+    ToGroup messageFor(int group, int lane, long rank, TimeRounds.Learned after, boolean ordersReads) {
         if (isWithdrawn()) {
             return new ToGroup.Withdraw(lane, AttemptId.of(whole));
         }
@@ -120,10 +121,26 @@ final class Split {
         var own = new Attempt(
                 whole.id(), whole.number(), rank, snapshot, whole.acknowledgement(), ownParts, whole.digest());
         if (parts.writeNothing()) {
-            return new ToGroup.Check(lane, own, movedInto(group));
+            if (!ordersReads) {
+                return new ToGroup.Check(lane, own, movedInto(group));
+            }
+            return new ToGroup.Check(
+                    lane, own, movedInto(group), new ToGroup.Check.Order(timeOfReads(after), after.storeSet()));
         }
         return new ToGroup.Validate(
-                lane, groups, own, group == lastVoter(), movedInto(group), after.time(), after.storeSet(), author);
+                lane,
+                groups,
+                own,
+                !isAlone && group == lastVoter(),
+                movedInto(group),
+                after.time(),
+                after.storeSet(),
+                author);
+    }
+
+    /** Returns the {@link ToGroup.Check.Order#time} for an attempt that only reads. Without time rounds, only its group knows the time. */
+    long timeOfReads(TimeRounds.Learned after) {
+        return after.time() == 0 && groups.size() == 1 ? ToGroup.Check.Order.GROUPS_OWN : after.time() + 1;
     }
 
     private boolean hasWorkFor(int group) {
@@ -163,13 +180,18 @@ final class Split {
     }
 
     /**
-     * Picks the group that votes after all the others, or 0 for none. Places in a queue or list, and computed updates, cannot share a mark, so
-     * writers that never conflict would otherwise go one at a time. The last voter needs no marks.
+     * Picks the group that votes after all the others, or 0 for none. The last voter needs no marks. Places in a list and computed updates
+     * cannot share one, so their writers would otherwise go one at a time. Appends can, but their marks keep the queue's takers waiting.
      */
     private int lastVoter() {
+        int exclusive = lowestGroupWith(part -> parts.changesAList(part) || parts.computes(part));
+        return exclusive != 0 ? exclusive : lowestGroupWith(parts::appends);
+    }
+
+    private int lowestGroupWith(IntPredicate somePart) {
         int lowest = 0;
-        for (int i = 0; groups.size() > 1 && i < groupOfPart.length; i++) {
-            if ((parts.changesAnOrder(i) || parts.computes(i)) && (lowest == 0 || groupOfPart[i] < lowest)) {
+        for (int i = 0; i < groupOfPart.length; i++) {
+            if (somePart.test(i) && (lowest == 0 || groupOfPart[i] < lowest)) {
                 lowest = groupOfPart[i];
             }
         }

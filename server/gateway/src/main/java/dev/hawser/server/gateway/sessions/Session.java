@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -27,6 +28,7 @@ import dev.hawser.server.gateway.lane.Outlet;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.lookup.Fetches;
 import dev.hawser.server.gateway.lookup.UnopenedWrites;
+import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import dev.hawser.server.peers.ToLane;
 import java.time.Duration;
@@ -53,6 +55,7 @@ final class Session implements Caller, Fetches.Reader {
     private final UnopenedWrites unopenedWrites;
     private final FrameStream frames;
     private final Committer committer;
+    private final LeaseProofs leaseProofs;
     private final TurnTaker turnTaker;
     private final RoomForShares room;
     private final Narrowings narrowings;
@@ -113,6 +116,7 @@ final class Session implements Caller, Fetches.Reader {
                 !shortcut);
         frames.suitClientOf(hello.newestVersion());
         this.committer = services.commits().newCommitter(this);
+        this.leaseProofs = new LeaseProofs(services.fetches(), this, committer, hello);
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
@@ -226,17 +230,34 @@ final class Session implements Caller, Fetches.Reader {
         }
         Problem problem =
                 origins.admit(attempt.id()) ? services.fullHeaps().problemWith(attempt, identity) : Origins.TOO_MANY;
-        if (problem == null) {
-            services.commits().submit(committer, submit, bytes, services.turns().ifDenied(turnTaker, submit, bytes));
-        } else {
-            send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
+        if (problem != null) {
+            refuse(attempt, problem);
+            return;
         }
+        TurnIfDenied ifDenied = services.turns().ifDenied(turnTaker, submit, bytes);
+        if (leaseProofs.mayConcern(attempt)) {
+            leaseProofs.addTo(
+                    attempt, Answer.of(parts -> pass(submit, parts, bytes, ifDenied), why -> refuse(attempt, why)));
+        } else {
+            pass(submit, attempt.parts(), bytes, ifDenied);
+        }
+    }
+
+    private void pass(ToGateway.Submit submit, List<Part> parts, int bytes, @Nullable TurnIfDenied ifDenied) {
+        if (!closed) {
+            services.commits().submit(committer, submit, parts, bytes, ifDenied);
+        }
+    }
+
+    private void refuse(Attempt attempt, Problem problem) {
+        send(new ToProcess.Refused(attempt.id(), attempt.number(), problem));
     }
 
     private void keepLease(ToGateway.KeepLease keep) {
         ShareEntry share = services.catalog().share(keep.share());
         if (share != null && identity.may(Right.WRITE, share.name())) {
             leaseWords.take(share, keep);
+            leaseProofs.onOwnToken(keep.token());
         }
     }
 

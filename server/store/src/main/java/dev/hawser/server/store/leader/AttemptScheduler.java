@@ -194,10 +194,18 @@ final class AttemptScheduler implements Bundles.Host {
         Attempt attempt = message.attempt();
         int turnRequest = turns.requestOf(attempt.id());
         var id = AttemptId.of(attempt);
-        check(new Check(lane, id, 0), attempt, message.movedIn(), vote -> {
+        Consumer<Vote> answer = vote -> {
             context.courier().send(lane, voted(id, vote));
             turns.leave(attempt.id(), turnRequest);
-        });
+        };
+        ToGroup.Check.Order order = message.order();
+        if (order != null && order.storeSet() < oldestStoreSet()) {
+            answer.accept(Voter.onReadOnlyOfOldRound());
+            return;
+        }
+        long time =
+                order == null ? 0 : order.time() == ToGroup.Check.Order.GROUPS_OWN ? state.last() + 1 : order.time();
+        check(new Check(lane, id, 0), attempt, message.movedIn(), time, answer);
     }
 
     void onRecheck(Mailbox lane, ToGroup.Recheck message) {
@@ -207,22 +215,24 @@ final class AttemptScheduler implements Bundles.Host {
                 new Check(lane, id, denier),
                 message.attempt(),
                 message.movedIn(),
+                /* time= */ 0,
                 vote -> context.courier().send(lane, new ToLane.Rechecked(id, denier, context.group(), vote)));
     }
 
-    private void check(Check check, Attempt attempt, List<Integer> movedIn, Consumer<Vote> answer) {
+    private void check(Check check, Attempt attempt, List<Integer> movedIn, long time, Consumer<Vote> answer) {
         if (unchecked.containsKey(check) || !tryHold(attempt, attempt.heldBytes())) {
             return;
         }
         unchecked.put(check, attempt);
         long indexAtArrival = state.index();
+        batcher.stampFrom(time);
         batcher.log(null, Haste.NEXT, unused -> {
             unchecked.remove(check);
             release(attempt);
             answer.accept(
                     moveOrders.turnsAway(attempt, movedIn)
                             ? Voter.onReadOnlyOfAbsentShare()
-                            : voter.onReadOnly(attempt, indexAtArrival));
+                            : voter.onReadOnly(attempt, indexAtArrival, time));
         });
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.server.store.safety;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.compute.Returned;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
@@ -43,14 +44,17 @@ public final class Voter {
     }
 
     /**
-     * Votes on an attempt that writes nowhere. It leaves no record, and if every group passes it, it has committed at its snapshot.
+     * Votes on an attempt that writes nowhere. It leaves no record, and if every group passes it, it has committed. Its reads then hold
+     * from its snapshot through {@code last}, since whatever overwrites them has yet to be prepared, and will get a higher time.
      *
      * <p>That is strictly serializable only if the state holds every commit that was confirmed before the attempt was sent. The
      * proof is a batch that was started after the attempt arrived and has been applied, since a deposed leader can apply none.
      *
      * @param indexAtArrival the index of the last batch that had been applied when the attempt arrived
+     * @param time its time, unless its snapshot is later
      */
-    public Vote onReadOnly(Attempt attempt, long indexAtArrival) {
+    public Vote onReadOnly(Attempt attempt, long indexAtArrival, long time) {
+        invariant(time <= state.last(), "reads are checked for the time %s at %s", time, state.last());
         invariant(
                 state.index() > indexAtArrival,
                 "a read-only attempt is checked with no batch after %s",
@@ -59,12 +63,17 @@ public final class Voter {
         if (obstacle == null) {
             obstacle = validator.validateReadOnly(attempt);
         }
-        return obstacle == null ? new Vote.Yes(attempt.snapshot()) : new Vote.No(obstacle.denial());
+        return obstacle == null ? new Vote.Yes(Math.max(attempt.snapshot(), time)) : new Vote.No(obstacle.denial());
     }
 
     /** Turns away an attempt that writes nowhere, since one of its shares may have left. It has no effect, so a no is always safe. */
     public static Vote onReadOnlyOfAbsentShare() {
         return new Vote.No(Moves.MOVED.denial());
+    }
+
+    /** Turns away an attempt that writes nowhere, since its time round may have missed a commit. */
+    public static Vote onReadOnlyOfOldRound() {
+        return new Vote.No(Denial.of(Denial.Reason.ABANDONED));
     }
 
     /** Returns the vote of a group that has ended its log. No attempt can pass there any more, so its no needs no record. */

@@ -225,10 +225,12 @@ class ApplierTest {
     }
 
     @Test
-    void appendsDoNotShareAMark() {
+    void appendsShareAMarkOnlyWithEachOther() {
         group.prepare(group.attempt(new Write.Append(A, Fields.NONE)));
 
-        assertDenied(group.prepare(group.attempt(new Write.Append(A, Fields.NONE))), Denial.Reason.BLOCKED);
+        assertThat(group.prepare(group.attempt(new Write.Append(A, Fields.NONE))))
+                .isInstanceOf(Vote.Yes.class);
+        assertDenied(group.prepare(group.attempt(put(A.plusLong(Long.MAX_VALUE)))), Denial.Reason.BLOCKED);
     }
 
     @Test
