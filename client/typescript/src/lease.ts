@@ -2,14 +2,12 @@ import { SharedMap } from './collections/map.js';
 import type { Engine } from './engine.js';
 import { LeaseLostError } from './errors.js';
 import { Handle } from './handle.js';
-import { bytesOfKey } from './kernel/keys.js';
 import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
 import { Draft, type Transaction } from './transaction/draft.js';
-import { describeKey, KEY_CODECS, LEASE_NOTES } from './values/collection-keys.js';
+import { describeKey, KEY_CODECS, LEASE_NOTES, noteKeyOf } from './values/collection-keys.js';
 import { encodeObject } from './values/objects.js';
 import { ShareIdentity } from './view/share-identity.js';
 import type { ReadContext } from './view/snapshot.js';
-import { bytesToHex } from '@noble/hashes/utils.js';
 
 const MIN_TTL_MS = 2000;
 const MAX_TTL_MS = 86_400_000;
@@ -45,7 +43,7 @@ export class Lease<V> extends Handle {
     }
     if (entry.key.length > MAX_KEY_BYTES)
       throw new RangeError(`A lease's key takes at most ${MAX_KEY_BYTES} bytes with its map's name.`);
-    [this.#map, this.#key, this.#noteKey] = [map, key, bytesToHex(bytesOfKey(entry.key))];
+    [this.#map, this.#key, this.#noteKey] = [map, key, noteKeyOf(entry.key)];
     const share = new ShareIdentity(entry.share, entry.generation, true);
     this.#notes = new SharedMap(share, LEASE_NOTES, KEY_CODECS.string);
     this.#keeper = engine.leases;

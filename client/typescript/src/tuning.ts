@@ -9,6 +9,8 @@ export const TUNING = {
   staleViewMs: 1000,
   /** How long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
   slowQueueMs: 500,
+  /** How long, beyond a few round trips, later calls wait for one that is fetching what its blind writes replace. */
+  lateGlimpseMs: 250,
   /** How long the cluster may be slow before that is believed to be its capacity. */
   slowSpellMs: 6500,
   /** So many attempts may always be in flight, and a queue of so many calls refuses nothing. */

@@ -40,6 +40,18 @@ test('a lease on a share that is not open outlasts one whose holder is never hea
   expect(() => hawser.lease(controllers, 'C', { ttlMs: 5 })).toThrow(RangeError);
 });
 
+// journal/bugs/a-put-of-the-same-value-is-deleted-with-the-lease.md
+test.for(['open', 'remote'])('a put of the value that it has read ends the lease: %s', async (path) => {
+  const [holder, other] = [await controller(`leases/same-${path}`), await cluster.connect()];
+  await holder.hawser.transact((tx) => holder.lease.acquire(tx, 'blocked'));
+  const { share } = holder.controllers;
+  const controllers = (await (path === 'open' ? other.open(share) : other.remote(share))).map('controllers');
+
+  await other.transact((tx) => controllers.put(tx, 'QC1', controllers.require(tx, 'QC1')));
+
+  expect(await holder.hawser.transact((tx) => holder.lease.isHeld(tx))).toBe(false);
+});
+
 // journal/bugs/the-end-of-a-lease-deletes-anothers-value.md
 test("a rival's put ends the lease, and outlasts its holder", async () => {
   const [first, second] = [await controller('leases/forced'), await controller('leases/forced')];

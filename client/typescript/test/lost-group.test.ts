@@ -129,6 +129,28 @@ test('or until a transaction is served from a share that is not open', async () 
   expect(hawser.lastWholeSnapshot().shares).toEqual(['yard', 'ship']);
 });
 
+// journal/bugs/an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md
+test('a call that waits for a lost group does not keep others from the healthy keys that it writes', async () => {
+  const { gateway, hawser } = await start();
+  const finding = hawser.remote('bills');
+  await gateway.fetchedNothing(2, 3);
+  const [bills, yard] = [(await finding).queue('bills'), hawser.snapshot().share('yard')];
+  const [count, note] = [
+    (tx: Transaction) => yard.counter('lifts').add(tx, 1),
+    (tx: Transaction) => yard.map('notes').put(tx, 'a', 'b'),
+  ];
+
+  void hawser.tryTransact((tx) => (bills.append(tx, { euros: 1 }), count(tx), note(tx)));
+  await vi.advanceTimersByTimeAsync(10);
+  gateway.packets.length = 0;
+  for (const body of [count, note]) void hawser.tryTransact(body);
+
+  await vi.advanceTimersByTimeAsync(10);
+  expect(gateway.sent('submit')).toHaveLength(1);
+  await vi.advanceTimersByTimeAsync(400);
+  expect(gateway.sent('submit')).toHaveLength(2);
+});
+
 test('a search of the history asks for no list of shares, which would need the directory', async () => {
   const { hawser, hasSent } = await start();
 

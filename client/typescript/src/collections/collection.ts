@@ -8,7 +8,7 @@ import { count, type Entry } from '../kernel/tree.js';
 import type { Transaction } from '../transaction/draft.js';
 import type { Site } from '../transaction/edits.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
-import { prefixOf } from '../values/collection-keys.js';
+import { KEY_CODECS, LEASE_NOTES, noteKeyOf, prefixOf } from '../values/collection-keys.js';
 import { decodeAt, difference, namesIn, objectOf, patchOf, PLAIN_FIELD } from '../values/objects.js';
 import type { Layout } from '../values/shape.js';
 import { hasParts } from '../values/values.js';
@@ -211,12 +211,20 @@ export abstract class SharedCollection extends Handle {
   }
 }
 
+/** Even an equal value ends a lease. In a share that is not open, sending it costs less than asking. */
+function mayBeLeased(writer: ShareWriter, key: Key): boolean {
+  const note = prefixOf(LEASE_NOTES, KEY_CODECS.string.kinds.map) + KEY_CODECS.string.encode(noteKeyOf(key));
+  return writer.isUnfetched?.(note) === true || writer.peek(note) !== undefined;
+}
+
 /** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
 function writeWhole(writer: ShareWriter, key: Key, object: Uint8Array): void {
   const stored = writer.hasRead(key) ? writer.peek(key) : undefined;
   const patch = stored && difference(stored, object);
-  if (patch?.length === 0) return;
+  if (patch?.length === 0 && !mayBeLeased(writer, key)) return;
   writer.write(
-    patch && patch.length < object.length ? { kind: 'patch', key, object: patch } : { kind: 'put', key, object },
+    patch?.length && patch.length < object.length
+      ? { kind: 'patch', key, object: patch }
+      : { kind: 'put', key, object },
   );
 }

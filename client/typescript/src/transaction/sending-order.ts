@@ -9,7 +9,10 @@ export interface SendingPlace {
   readonly onFirst: () => void;
 }
 
-/** Keeps a call from overtaking an earlier one that writes the same key, while that waits for its glimpses. */
+/**
+ * Keeps a call from overtaking an earlier one that writes the same key, while that waits for its glimpses. An add holds nobody up, and only
+ * waits its turn.
+ */
 export class SendingOrder {
   /** Each set is in the order of arrival. */
   readonly #byKey = new Map<string, Set<SendingPlace>>();
@@ -19,7 +22,10 @@ export class SendingOrder {
   }
 
   enter(parts: readonly Part[], onFirst: () => void): SendingPlace {
-    const keys = new Set(parts.flatMap(({ share, writes }) => writes.map(({ key }) => `${share}/${key}`)));
+    const keys = new Set<string>();
+    for (const { share, writes } of parts)
+      for (const { kind, key } of writes)
+        if (kind !== 'add' || this.#byKey.has(`${share}/${key}`)) keys.add(`${share}/${key}`);
     const place = { keysAwaited: 0, keys, onFirst };
     for (const key of keys) if (entryOf(this.#byKey, key, () => new Set()).add(place).size > 1) place.keysAwaited++;
     return place;

@@ -1,4 +1,5 @@
 /* eslint-disable no-control-regex -- Stored keys use control characters as separators. */
+import { bytesToHex } from '@noble/hashes/utils.js';
 import { bytesOfKey, type Key, keyOfBytes, keyOfText, MAX_KEY_BYTES, textOfKey } from '../kernel/keys.js';
 import { narrowed, toI64 } from '../kernel/writer.js';
 import { revived, Uuid } from './types.js';
@@ -24,6 +25,9 @@ export interface KeyCodec<K> {
 
 /** The map in which a share has the notes of its leases. */
 export const LEASE_NOTES = '$leases';
+
+/** Returns the key under which that map has the note of an entry. */
+export const noteKeyOf = (entry: Key): string => bytesToHex(bytesOfKey(entry));
 
 export const Kind = { counter: 7, queue: 8, list: 9 } as const;
 

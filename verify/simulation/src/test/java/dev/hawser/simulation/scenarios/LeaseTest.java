@@ -205,6 +205,23 @@ class LeaseTest {
                 .isTrue();
     }
 
+    /** See journal/bugs/a-put-of-the-same-value-is-deleted-with-the-lease.md. */
+    @Test
+    void alsoIfThatValueIsTheHoldersOwn() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story);
+        var other = new Controller(story);
+        assertThat(holder.tryAcquire()).isTrue();
+        story.passMillis(200);
+
+        other.run(tx -> other.cranes.put(tx, "QC1", other.cranes.require(tx, "QC1")));
+
+        assertThat(holder.commit(holder.lease::isHeld)).isFalse();
+        holder.lease.close();
+        story.passMillis(2_000);
+        assertThat(other.commit(tx -> other.cranes.containsKey(tx, "QC1"))).isTrue();
+    }
+
     @Test
     void aWriteThatRequiresItKeepsIt() {
         var story = new Scenario(3, 3, 1);
