@@ -8,7 +8,7 @@ Reports: 51. Harm: lost data. State: fixed.
 
 **Cause.** A leader checked the names of the fields that a blind write replaces, but not their types.
 
-**Fix.** If an object has been written since the snapshot, the leader denies a put or a blind patch that has a float where it has a decimal, or what JSON makes of one of its typed values (`LostTypes`). It compares at every depth. The next run sees the object, and keeps the type or is refused.
+**Fix.** If an object has been written since the snapshot, the leader denies a put or a blind patch that has a float where it has a decimal, or what JSON makes of one of its typed values (`LostTypes`). It compares at every depth, and also the results of computed updates. The next run sees the object, and keeps the type or is refused.
 
 The first guess was that this takes a new guard. It does not, since the stored and the written tags say all, and so clients of 0.4.0 gain too. Reading each such field would have made blind updates conflict.
 
@@ -16,4 +16,4 @@ A put under a new key replaces nothing, and is not checked. Nor is a whole numbe
 
 **Cost.** The leader compares the two objects for each blind write to a busy key. A deliberate change of type runs once more if it races another write.
 
-**Test.** "A blind update keeps a decimal that has replaced a number since its snapshot" and the next in `edits.test.ts`, and `UnseenWritesTest.soDoesWhatMayBeALaterValueWithoutItsType`.
+**Test.** "A blind update keeps a decimal that has replaced a number since its snapshot" and those after it in `edits.test.ts`, and `UnseenWritesTest.soDoesWhatMayBeALaterValueWithoutItsType`.

@@ -4,6 +4,7 @@ import { describe, expect, test } from 'vitest';
 import {
   Decimal,
   Duration,
+  field,
   follow,
   Instant,
   MappingError,
@@ -103,7 +104,29 @@ test('a blind update keeps a decimal that has replaced a number since its snapsh
   expect(stored).toEqual({ kg: new Decimal('0.25') });
 });
 
-test('nor does a blind put turn an instant back into the text that it was at its snapshot', async () => {
+test('so does one that the leader computes', async () => {
+  const edit: Edit = (tx, boxes) =>
+    (boxes as SharedMap<string, { kg: number; net: number }>)
+      .withShape({ kg: 'number', net: 'number' })
+      .update(tx, 'a', { set: { kg: field('net').plus(0.25) } });
+
+  const { stored } = await race('computing', { kg: 1.5, net: 1 }, { kg: new Decimal('1.50'), net: 1 }, edit);
+
+  expect(stored).toEqual({ kg: new Decimal('1.25'), net: 1 });
+});
+
+test('an update names the object whose decimal is no bigint', async () => {
+  const edit: Edit = (tx, boxes) =>
+    (boxes as SharedMap<string, { kg: bigint }>)
+      .withShape({ kg: 'bigint' })
+      .update(tx, 'a', { set: { kg: field('kg').plus(1) } });
+
+  const { failure } = await race('fraction', { kg: 1 }, { kg: new Decimal('1.50') }, edit);
+
+  expect(String(failure)).toMatch(/^TypeError: .*boxes\/a.*1\.50/);
+});
+
+test('a blind put does not turn an instant back into the text that it was at its snapshot', async () => {
   const { failure, stored } = await race('dating', 'soon', new Instant(0, 0), (tx, boxes) =>
     boxes.put(tx, 'a', 'later'),
   );

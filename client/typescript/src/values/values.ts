@@ -303,7 +303,10 @@ function inOrder<T>(items: T[], keyOf: (item: T) => unknown): T[] {
 /** Reads a number that is stored as another kind of number, and throws if that would change it. */
 function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, name: Key): unknown {
   if (value instanceof Decimal && declared === 'number') return value.valueOf();
-  if (value instanceof Decimal && declared === 'bigint') return BigInt(value.text.replace(/\.0+$/, ''));
+  if (value instanceof Decimal && declared === 'bigint') {
+    if (/^-?\d+(\.0+)?$/.test(value.text)) return BigInt(value.text.replace(/\.0+$/, ''));
+    throw new TypeError(`The shape has bigint for '${textOfKey(name)}', but the stored value is ${value.text}.`);
+  }
   if (kind === 'number' && declared === 'bigint') return BigInt(value as number);
   if (kind === 'number' && declared === 'decimal') return decimalOf(value as number);
   throw new TypeError(`The shape has ${declared} for '${textOfKey(name)}', but the stored value has ${kind}.`);

@@ -4,6 +4,7 @@ import dev.hawser.DroppedFields
 import dev.hawser.Identity
 import dev.hawser.MappingException
 import dev.hawser.Records
+import dev.hawser.StoredAs
 import dev.hawser.Update
 import dev.hawser.testkit.TestCluster
 import java.io.File
@@ -16,6 +17,12 @@ import org.junit.jupiter.api.Test
 import org.junit.jupiter.api.TestInstance
 
 data class Box(val number: String, val owner: String = "Harborline", val note: String? = "not inspected")
+
+@JvmRecord data class PlainRecord(val number: String)
+
+@JvmRecord data class RecordWithDefault(val tiers: Int = 4)
+
+@JvmRecord data class RenamedRecord(@StoredAs("weightKg") val grossKg: Int)
 
 private data class OldBox(val number: String)
 
@@ -136,10 +143,13 @@ class KotlinTest {
         val path = System.getProperty("java.class.path").split(File.pathSeparator).filter { "kotlin-reflect" !in it }
         URLClassLoader(path.map { File(it).toURI().toURL() }.toTypedArray(), ClassLoader.getPlatformClassLoader()).use {
             val mapperOf = it.loadClass("dev.hawser.client.mapping.ObjectMapper").getMethod("of", Class::class.java)
-            assertThatThrownBy { mapperOf.invoke(null, it.loadClass(Box::class.java.name)) }
-                .cause()
-                .hasToString("${MappingException::class.java.name}: To share the Kotlin class ${Box::class.java.name}, " +
-                    "add org.jetbrains.kotlin:kotlin-reflect to the application's dependencies.")
+            for (type in listOf(Box::class.java, RecordWithDefault::class.java, RenamedRecord::class.java)) {
+                assertThatThrownBy { mapperOf.invoke(null, it.loadClass(type.name)) }
+                    .cause()
+                    .hasToString("${MappingException::class.java.name}: To share the Kotlin class ${type.name}, " +
+                        "add org.jetbrains.kotlin:kotlin-reflect to the application's dependencies.")
+            }
+            assertThat(mapperOf.invoke(null, it.loadClass(PlainRecord::class.java.name))).isNotNull
         }
     }
 

@@ -119,7 +119,7 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
             if (converter != null) {
                 return converter.shape();
             }
-            if (isKotlin(type) && !type.isEnum() && (hasKotlinReflection() || !type.isRecord())) {
+            if (isKotlin(type) && !type.isEnum() && (hasKotlinReflection() || !isLikeJavaRecord(type))) {
                 if (!hasKotlinReflection()) {
                     throw new MappingException("To share the Kotlin class " + type.getName()
                             + ", add org.jetbrains.kotlin:kotlin-reflect to the application's dependencies.");
@@ -140,6 +140,18 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
     static boolean isKotlin(Class<?> type) {
         return Stream.of(type.getAnnotations())
                 .anyMatch(annotation -> annotation.annotationType().getName().equals("kotlin.Metadata"));
+    }
+
+    /** Kotlin keeps defaults in a synthetic constructor, and annotations on parameters. A record's components show neither. */
+    private static boolean isLikeJavaRecord(Class<?> type) {
+        return type.isRecord()
+                && Stream.of(type.getDeclaredConstructors())
+                        .noneMatch(constructor -> constructor.isSynthetic()
+                                || Stream.of(constructor.getParameterAnnotations())
+                                        .flatMap(Stream::of)
+                                        .anyMatch(mark -> mark.annotationType()
+                                                .getPackageName()
+                                                .equals(StoredAs.class.getPackageName())));
     }
 
     private static boolean hasKotlinReflection() {

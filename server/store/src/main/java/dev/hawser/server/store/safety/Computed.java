@@ -12,6 +12,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.LostTypes;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ record Computed(Command.Validate command, Vote vote) {
         List<Part> parts = new ArrayList<>(sent.parts().size());
         for (Part part : sent.parts()) {
             List<Write> writes = new ArrayList<>(part.writes());
-            Denial denial = compute(part.share(), writes, view, values);
+            Denial denial = compute(part.share(), writes, sent.snapshot(), view, values);
             if (denial != null) {
                 return new Computed(command, new Vote.No(denial));
             }
@@ -68,7 +69,7 @@ record Computed(Command.Validate command, Vote vote) {
 
     /** Replaces the updates among a part's writes, or returns the denial of the first that has no result. */
     private static @Nullable Denial compute(
-            int share, List<Write> writes, GroupView view, Map<Integer, byte[]> values) {
+            int share, List<Write> writes, long snapshot, GroupView view, Map<Integer, byte[]> values) {
         // It is a tree, because a writer could choose keys that all hash alike.
         Map<Key, byte @Nullable []> objects = new TreeMap<>();
         int last = -1;
@@ -84,6 +85,13 @@ record Computed(Command.Validate command, Vote vote) {
                 Program program = Program.decode(update.program());
                 try {
                     Program.Result result = program.run(objects.get(key));
+                    byte[] object = objects.get(key);
+                    if (object != null
+                            && view.writtenAfter(share, key, snapshot) != null
+                            && LostTypes.mayBeIn(result.patch(), object)) {
+                        // This is the rule of UnseenWrites, for values that are known only now.
+                        return new Denial(Denial.Reason.CONFLICT, share, key, null);
+                    }
                     writes.set(i, update.patchFor(result));
                     if (program.returnsValues()) {
                         values.put(program.ordinal(), result.returned());
