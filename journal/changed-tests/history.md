@@ -22,3 +22,5 @@
 
 **Seed 53007863 (K3) was the judge's fault.** A forger's call had waited seven seconds for its id to be adopted, and committed at the time 26212002. The judge's reader had caught up at 26208001, and the snapshot was taken after that commit, but before the reader's next page.
 This was the third such straggler, so the judge no longer needs a quiet cluster for that comparison. The workload is the same. `WholeHistoryTest.theFeedAddsUpToTheSharesWhileCommitsGoOn` fails with the old judge.
+
+`WholeHistoryTest.oneEarlyStampAddsNoLaterCommitToAMoment`, as an expected failure, demanded a moment that lacks a commit of the same share with an earlier stamp. That contradicts `aTimeOfDayHasAllCommitsStampedByThenThoughTheClocksWentBack`. It now demands the unchanged moment for another share, and a refusal for the same one. Tests that called `Feeds.timeAt` call `MomentSearch.timeAt`, with the same assertions.

@@ -1,6 +1,6 @@
 import { Moment } from './connection/moment.js';
 import type { Requests } from './connection/requests.js';
-import { NoSuchShareError, NotRetainedError, ShareDeletedError } from './errors.js';
+import { HawserError, NoSuchShareError, NotRetainedError, ShareDeletedError } from './errors.js';
 import {
   type FeedChange,
   type FeedCommit,
@@ -17,7 +17,7 @@ import { applyChange, readChange } from './kernel/writes.js';
 import { ShareCopy } from './view/share-copy.js';
 import { ShareIdentity } from './view/share-identity.js';
 import { Snapshot } from './view/snapshot.js';
-import { covers, endOfTime, type HistoryPosition, LAST_PART, type ListedShare } from './wire/history.js';
+import { covers, endOfTime, type HistoryPosition, LAST_PART, type ListedShare, timeOf } from './wire/history.js';
 import type { Incoming } from './wire/to-process.js';
 
 const PAGE_BYTES = 1 << 20;
@@ -25,6 +25,8 @@ const SHARES_AT_ONCE = 32;
 const END_OF_KEYS = '\xff';
 /** A moment that lies less far in the future is taken for the present. */
 const MAX_CLOCK_ERROR_MS = 60_000;
+/** Clocks that differ by less are not taken to contradict each other. */
+const SKEW_MS = 10_000;
 /** As the known version, this lets the answer leave out the shares, so that it does not need the directory. */
 const TIMES_ONLY = Number.MAX_SAFE_INTEGER;
 
@@ -91,7 +93,7 @@ export class Past {
     const matches = (change: FeedChange) =>
       (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));
     const isInSpan = ({ time, timeOfDay }: FeedCommit) =>
-      time <= end && (!from || time > from.time || timeOfDay > since);
+      time <= end && !(until && timeOfDay > until) && (!from || time > from.time || timeOfDay > since);
     const sharesWithMatches = new Set([pattern]);
     for await (const { commits, isCaughtUp } of feed) {
       for (const commit of commits.filter(isInSpan)) {
@@ -106,7 +108,7 @@ export class Past {
 
   /** Starts from copies of the present. Each key that has changed since gets the object that its first later change found. */
   async snapshotAt(moment: Date | number): Promise<Snapshot> {
-    const asked = typeof moment === 'number' ? moment : (await this.#find(moment)).time;
+    const asked = typeof moment === 'number' ? moment : await this.#timeAt(moment);
     const { shares, latest } = await this.#present();
     if (!Number.isSafeInteger(asked) || asked < 0 || asked > latest + 1000 * MAX_CLOCK_ERROR_MS) {
       throw new RangeError(`${asked} is no cluster time so far. For a time of day, pass a Date.`);
@@ -130,12 +132,7 @@ export class Past {
 
     const present = (await this.#present()).latest;
     for (let position = after(time); !covers(position.commit, present);) {
-      const page = await this.#retained(
-        await this.requests.ask(
-          { kind: 'readFeed', pattern: this.pattern, after: position, maxBytes: PAGE_BYTES },
-          this.deadlineMs,
-        ),
-      );
+      const page = await this.#page(position);
       for (const { record } of readRecords(page.records)) {
         readStamp(record);
         for (const { id, change, before, deletesShare } of readChanges(record)) {
@@ -156,6 +153,42 @@ export class Past {
       .flatMap(({ id }) => byId.get(id) ?? [])
       .map(({ id, name, generation, tree }) => new ShareCopy(id, new ShareIdentity(name, generation), tree));
     return new PastSnapshot(time, present, copies, deleted);
+  }
+
+  /**
+   * Finds the cluster time at which the shares had every commit that was stamped by the moment. Where stamps do not rise, that takes in
+   * commits with later stamps too. So it rejects if the last has a stamp that the clocks before and after it both contradict.
+   */
+  async #timeAt(moment: Date): Promise<number> {
+    const { time: end, laterAfter = end } = await this.#find(moment);
+    if (laterAfter >= end) return end;
+    const { latest, timeOfDayMicros } = await this.#present(TIMES_ONLY);
+    const momentMs = moment.getTime();
+    let [last, lastMs, firstLater] = [laterAfter, 0, Infinity];
+    const isDoubtful = () => firstLater < last && lastMs < momentMs - SKEW_MS;
+    const conclude = (laterTime: number, laterMs: number) => {
+      if (!isDoubtful() || laterMs - (laterTime - last) / 1000 <= momentMs) return last;
+      throw new HawserError(
+        `${moment.toISOString()} is ambiguous, as a server's clock was behind. Give a cluster time: ${firstLater - 1} has no ` +
+          `commit that was stamped later, and ${last} has all that were stamped by then.`,
+      );
+    };
+    for (let position = after(laterAfter); !covers(position.commit, isDoubtful() ? Math.max(end, latest) : end);) {
+      const page = await this.#page(position);
+      for (const { record, commit } of readRecords(page.records)) {
+        const [time, stampMs] = [timeOf(commit), readStamp(record).timeOfDay.getTime()];
+        if (time > end) return conclude(time, stampMs);
+        if (stampMs > momentMs) firstLater = Math.min(firstLater, time);
+        else [last, lastMs] = [time, stampMs];
+      }
+      position = page.through;
+    }
+    return conclude(latest, Number(timeOfDayMicros / 1000n));
+  }
+
+  async #page(position: HistoryPosition): Promise<Incoming<'feedPage'>> {
+    const question = { kind: 'readFeed', pattern: this.pattern, after: position, maxBytes: PAGE_BYTES } as const;
+    return this.#retained(await this.requests.ask(question, this.deadlineMs));
   }
 
   /** Each piece is of a time of its own, which is at least the given one. */

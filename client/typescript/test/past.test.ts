@@ -1,18 +1,20 @@
 import { expect, test } from 'vitest';
 import type { Requests } from '../src/connection/requests.js';
 import { NotRetainedError } from '../src/index.js';
+import { Writer } from '../src/kernel/writer.js';
 import { Past } from '../src/past.js';
-import { endOfTime, type HistoryPosition, LAST_PART } from '../src/wire/history.js';
+import { endOfTime, type HistoryPosition, LAST_PART, writePosition } from '../src/wire/history.js';
 
-/** A cluster at the time 900, with no commits, that gives this answer about any time of day. */
-function scripted(found: object) {
+/** A cluster at the time 900, that gives this answer about any time of day. */
+function scripted(found: object, records: Uint8Array = new Uint8Array()) {
   const readAfter: string[] = [];
   const ask = (question: { kind: string; after?: HistoryPosition }) => {
     if (question.kind === 'findTime') return found;
-    if (question.kind === 'askPresent') return { kind: 'present', history: 1n, latest: 900, shares: [] };
+    if (question.kind === 'askPresent')
+      return { kind: 'present', history: 1n, latest: 900, shares: [], timeOfDayMicros: 200_000_000n };
     readAfter.push(question.after!.commit);
     const through = { commit: endOfTime(900), part: LAST_PART };
-    return { kind: 'feedPage', through, names: new Map(), records: new Uint8Array() };
+    return { kind: 'feedPage', through, names: new Map(), records };
   };
   return { past: new Past({ ask } as unknown as Requests, 1000, 'yard/*'), readAfter };
 }
@@ -30,4 +32,31 @@ test('after a clock has gone back, a search begins with the first commit that wa
   await past.history({ since: new Date(1000) }).next();
 
   expect(readAfter).toEqual([endOfTime(300)]);
+});
+
+/** Commits at the times 400, 500 and so on, with these stamps and no changes. */
+function stamped(...seconds: number[]): Uint8Array {
+  return Uint8Array.from(
+    seconds.flatMap((second, index) => {
+      const out = new Writer();
+      writePosition(out, { commit: endOfTime(400 + 100 * index), part: 0 });
+      const record = out
+        .signed(BigInt(second) * 1_000_000n)
+        .string('')
+        .string('')
+        .finish();
+      return [0, 0, 0, record.length, ...record];
+    }),
+  );
+}
+
+test('one early stamp adds no later commit to a moment', async () => {
+  const found = { kind: 'timeFound', time: 500, laterAfter: 300 };
+  const timeOf = async (...seconds: number[]) =>
+    (await scripted(found, stamped(...seconds)).past.snapshotAt(new Date(100_000))).time;
+
+  expect(await timeOf(102)).toBe(300);
+  expect(await timeOf(102, 97)).toBe(500);
+  await expect(timeOf(102, 50)).rejects.toThrow('399 has no commit that was stamped later, and 500 has all');
+  await expect(timeOf(102, 50, 103)).rejects.toThrow('is ambiguous');
 });

@@ -1,7 +1,7 @@
 package dev.hawser.cli.common;
 
 import dev.hawser.Hawser;
-import dev.hawser.client.HawserClient;
+import dev.hawser.Snapshot;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
@@ -133,11 +133,8 @@ public record TimeOption(@Nullable Instant timeOfDay, long clusterTime) {
         return DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(time.truncatedTo(ChronoUnit.SECONDS));
     }
 
-    /** Returns the cluster time that this stands for. */
-    public long timeIn(Hawser hawser) {
-        return timeOfDay == null
-                ? clusterTime
-                : Futures.await(((HawserClient) hawser).feeds().timeAt(timeOfDay));
+    public Snapshot snapshotOf(String share, Hawser hawser) {
+        return timeOfDay == null ? hawser.snapshotAt(clusterTime, share) : hawser.snapshotAt(timeOfDay, share);
     }
 
     @Override

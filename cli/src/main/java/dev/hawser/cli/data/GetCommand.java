@@ -55,7 +55,7 @@ public final class GetCommand extends PrintingCommand {
             if (share == null) {
                 hawser.list("").forEach(name -> out().println(Cells.of(name)));
             } else if (at != null) {
-                Snapshot past = hawser.snapshotAt(at.timeIn(hawser), share);
+                Snapshot past = at.snapshotOf(share, hawser);
                 if (!past.holds(share)) {
                     throw new IllegalArgumentException(
                             share

@@ -28,6 +28,7 @@ import dev.hawser.Watcher;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
@@ -226,7 +227,7 @@ public final class HawserClient implements Hawser {
 
     @Override
     public Snapshot snapshotAt(Instant timeOfDay, String pattern) {
-        return snapshotAt(await(() -> feeds.timeAt(timeOfDay)), pattern);
+        return snapshotAt(await(() -> MomentSearch.timeAt(timeOfDay, pattern, feeds)), pattern);
     }
 
     @Override

@@ -105,18 +105,17 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
                 .thenApply(reply -> ((ToProcess.FeedPage) reply).page());
     }
 
-    /** Finds the cluster time that has every commit that was stamped by a time of day. */
-    public CompletableFuture<Long> timeAt(Instant timeOfDay) {
-        return find(timeOfDay).thenApply(ToProcess.TimeFound::time);
-    }
-
-    /** Also finds where the commits begin that were stamped later. */
+    /** Finds the cluster time that has every commit that was stamped by a time of day, and where those begin that were stamped later. */
     public CompletableFuture<ToProcess.TimeFound> find(Instant timeOfDay) {
-        long micros = Math.max(0, TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, timeOfDay)));
+        long micros = microsOf(timeOfDay);
         if (micros > loop.wallMicros() + MAX_CLOCK_ERROR_MICROS) {
             throw new IllegalArgumentException(timeOfDay + " lies in the future.");
         }
         return findTime(micros).thenCompose(this::requireRetained).thenApply(ToProcess.TimeFound.class::cast);
+    }
+
+    static long microsOf(Instant timeOfDay) {
+        return Math.max(0, TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, timeOfDay)));
     }
 
     /** Finds the time after which the history starts. It fails with {@link NotRetainedException} if that is later than the given one. */

@@ -35,7 +35,7 @@ public final class HistorySearch {
         ToProcess.TimeFound from = since == null ? null : waiter.await(() -> feeds.find(since));
         long limit = until == null
                 ? Objects.requireNonNullElse(untilTime, Long.MAX_VALUE)
-                : waiter.await(() -> feeds.timeAt(until));
+                : waiter.await(() -> feeds.find(until)).time();
         ToProcess.Present present = waiter.await(() -> feeds.present(query.pattern(), ToGateway.AskPresent.TIMES_ONLY));
         long end = Math.min(present.latest(), limit);
         long start = from == null ? startOf(feeds, sinceTime, limit) : from.laterAfter();
@@ -51,7 +51,8 @@ public final class HistorySearch {
                         Optional::isPresent,
                         last -> last.filter(batch -> !batch.isCaughtUp()).map(batch -> feed.next()))
                 .flatMap(batch -> batch.orElseThrow().commits().stream())
-                .filter(commit -> commit.time() <= end)
+                .filter(commit -> commit.time() <= end
+                        && (until == null || !commit.timeOfDay().isAfter(until)))
                 .filter(commit -> from == null
                         || commit.time() > from.time()
                         || commit.timeOfDay().isAfter(since))

@@ -3,6 +3,7 @@ package dev.hawser.simulation.workload;
 import dev.hawser.FeedCommit;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.runtime.Micros;
@@ -82,12 +83,23 @@ public final class PastAudit {
         FeedCommit commit = commits.isEmpty() ? null : dice.pick(commits);
         if (commit != null && commit.timeOfDay().isBefore(now)) {
             long time = cluster.await(
-                    run.hawser().feeds().timeAt(commit.timeOfDay()), PATIENCE_MICROS, "a time of day is found");
+                    MomentSearch.timeAt(commit.timeOfDay(), "*", run.hawser().feeds()),
+                    PATIENCE_MICROS,
+                    "a time of day is found");
             for (FeedCommit other : commits) {
                 Violation.require(
                         other.time() <= time || other.timeOfDay().isAfter(commit.timeOfDay()),
                         () -> commit.timeOfDay() + " is found at " + time + ", and so lacks " + other);
             }
+            long needed = commits.stream()
+                    .filter(other -> !other.timeOfDay().isAfter(commit.timeOfDay()))
+                    .mapToLong(FeedCommit::time)
+                    .max()
+                    .orElseThrow();
+            Violation.require(
+                    commits.stream().noneMatch(other -> needed < other.time() && other.time() <= time),
+                    () -> commit.timeOfDay() + " is found at " + time + ", though all after " + needed
+                            + " was stamped later");
             taken.add(cluster.await(
                     Rewind.to(time, "*", run.hawser().feeds(), run.loop()), PATIENCE_MICROS, "the past is read"));
         }

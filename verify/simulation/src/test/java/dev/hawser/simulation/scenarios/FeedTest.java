@@ -14,6 +14,7 @@ import dev.hawser.client.backup.IncrementReader;
 import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
@@ -514,13 +515,15 @@ class FeedTest extends FeedStory {
         story.passMillis(3_000);
 
         assertThat(story.await(client.hawser().feeds().startBy(Long.MAX_VALUE))).isZero();
-        var finding = client.hawser().feeds().timeAt(Instant.EPOCH.plusMillis(1));
+        var finding = MomentSearch.timeAt(
+                Instant.EPOCH.plusMillis(1), "*", client.hawser().feeds());
         story.passMillis(500);
         assertThat(finding).isNotDone();
 
         fetch.run();
         story.passMillis(60_000);
-        assertThat(story.await(client.hawser().feeds().timeAt(Instant.EPOCH)))
+        assertThat(story.await(
+                        MomentSearch.timeAt(Instant.EPOCH, "*", client.hawser().feeds())))
                 .isLessThan(pages(open(client, "billing"), 1).get(0).time());
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Feed;
 import dev.hawser.FeedCommit;
 import dev.hawser.Snapshot;
+import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
@@ -96,7 +97,8 @@ class FullHistoryChangesTest extends FeedStory {
                 .containsAll(commits.stream().map(FeedCommit::id).toList());
 
         FeedCommit moment = commits.get(14);
-        long time = story.await(client.hawser().feeds().timeAt(moment.timeOfDay()));
+        long time = story.await(
+                MomentSearch.timeAt(moment.timeOfDay(), "*", client.hawser().feeds()));
         Snapshot past = story.await(Rewind.to(time, "share*", client.hawser().feeds(), client.loop()));
         assertThat('"' + client.share("share1").map("blobs", String.class).get(past, "key") + '"')
                 .isEqualTo(moment.changes().get(0).afterJson());

@@ -10,6 +10,7 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.runtime.Micros;
@@ -241,13 +242,13 @@ class WholeHistoryTest extends FeedStory {
         }
         cluster.await(tool.hawser().adminAsync("finish-restore", order), patience, "it ends");
 
-        long opened = cluster.await(feeds.timeAt(now(tool)), patience, "the present is found");
+        long opened = cluster.await(MomentSearch.timeAt(now(tool), "*", feeds), patience, "the present is found");
         cluster.timeline().runFor(Micros.ofSeconds(2));
         assertThat(cluster.await(Rewind.to(opened, "yard", feeds, tool.loop()), patience, "it is read")
                         .shares())
                 .containsExactly("yard");
         List<CompletableFuture<?>> earlier = new ArrayList<>();
-        moments.forEach(moment -> earlier.add(feeds.timeAt(moment)));
+        moments.forEach(moment -> earlier.add(MomentSearch.timeAt(moment, "*", feeds)));
         earlier.add(Rewind.to(backupTime, "yard", feeds, tool.loop()));
         for (CompletableFuture<?> read : earlier) {
             assertThatThrownBy(() -> cluster.await(read, patience, "it is read"))
@@ -266,21 +267,33 @@ class WholeHistoryTest extends FeedStory {
         assertThat(resumeAfterARollback(false)).hasStackTraceContaining("a history that this cluster has lost");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/one-early-stamp-changes-every-moment-since.md",
-            withExceptions = AssertionError.class)
-    void oneEarlyStampAddsNoLaterCommitToAMoment() {
-        SimulatedClient client = withTrueClock(story.connect());
-        for (int seconds : List.of(30, 0, -20)) {
-            story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(seconds)));
-            write(client, 1, 10);
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "2, 1"})
+    void oneEarlyStampAddsNoLaterCommitToAMoment(int groups, int commitsAfterIt) {
+        story = new Scenario(3, 3, groups);
+        SimulatedClient client = withTrueClock(story.connect("share0", "share1"));
+        story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(30)));
+        for (String share : List.of("share0", "share1", "share0", "share1")) {
+            write(client, share, 1, 10);
             story.passMillis(2_000);
         }
+        story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(-20)));
+        write(client, "share1", 1, 10);
+        story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(20)));
+        story.passMillis(25_000);
+        write(client, "share1", commitsAfterIt, 10);
         List<FeedCommit> commits = readAll(open(client, "billing"));
+        Instant moment = commits.get(1).timeOfDay();
 
-        assertThat(timeAt(client, commits.get(0).timeOfDay()))
-                .isLessThan(commits.get(1).time());
+        assertThat(story.await(
+                        MomentSearch.timeAt(moment, "share0", client.hawser().feeds())))
+                .isBetween(commits.get(0).time(), commits.get(2).time() - 1);
+        assertThatThrownBy(() -> timeAt(client, moment))
+                .hasStackTraceContaining(
+                        "%d has no commit that was stamped later, and %d has all",
+                        commits.get(2).time() - 1, commits.get(4).time());
+        assertThat(timeAt(client, commits.get(4).timeOfDay()))
+                .isEqualTo(commits.get(4).time());
     }
 
     private Throwable resumeAfterARollback(boolean fromPosition) {
@@ -331,7 +344,7 @@ class WholeHistoryTest extends FeedStory {
     }
 
     private long timeAt(SimulatedClient client, Instant timeOfDay) {
-        return story.await(client.hawser().feeds().timeAt(timeOfDay));
+        return story.await(MomentSearch.timeAt(timeOfDay, "*", client.hawser().feeds()));
     }
 
     private static Instant now(SimulatedClient client) {

@@ -33,9 +33,11 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
             if (laterBatch == null && next < last) {
                 break;
             }
-            long time = withAllStampedByThen(timeBefore(laterBatch, run), run);
+            long before = timeBefore(laterBatch, run);
+            long time = withAllStampedByThen(before, run);
             if (time > 0) {
-                return reaching(time, firstLaterCommit(run.segments()));
+                // If the run begins after the moment, so may commits that are gone.
+                return reaching(time, before == 0 ? HistoryPosition.START : firstLaterCommit(run.segments()));
             }
         }
         return mayBeMended ? reaching(0, null) : lacking;
