@@ -14,6 +14,8 @@ Reports: K18. Harm: wrong answer. State: partly fixed.
 
 **What stays.** A number that a new process brings is the same in both histories, and after a rollback with no witness the cluster has no trace of the first. To tell them apart, no start of a cluster could reuse a time, which takes a clock that is never wrong, or leaps so wide that 53 bits would soon run out.
 
+A gateway of 0.4.0 cannot name the commit, so until an upgrade has ended, the position after `seekAfter` is as bare as it was in that release, up to the first batch. An error there would stop working programs in a rolling upgrade.
+
 **For users.** A stored cluster time that is given to `seekAfter` after a rollback of all volumes can skip commits, so store the feed's position.
 
 **Test.** `WholeHistoryTest.thePositionAfterASeekToATimeIsRefusedAfterARollback`, and the expected failure `aBareTimeIsRefusedAfterARollback`.

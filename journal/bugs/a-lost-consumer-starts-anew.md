@@ -12,8 +12,10 @@ Reports: K4. Harm: wrong answer. State: partly fixed.
 
 **Cost.** Consumers that are really new get the error too, and must seek past the gap.
 
-**What is left.** A lost consumer that returns only after the gap has expired still passes for new. To tell it, every new consumer would have to get the error for ever.
+**What is left.** A lost consumer that returns only after the gap has expired still passes for new. So does, after a restore, one that was created after the backup, or whose backup is from 0.4.0 or before.
+
+**Why no fix exists.** Take two runs that differ only in whether the consumer was created on the disks that were lost. The surviving disks are the same in both, and so is the later call of `feed`, since a program that relies on the acknowledged position stores nothing. One run demands an error and the other forbids it, as a new consumer must start without one. We break the second promise while the gap is retained. To break it for ever would make every new consumer fail for the rest of the cluster's life. A program that stores its position is always told.
 
 **Test.** `FeedTest.aConsumerThatARecoveryHasLostIsToldOfTheGap`. `alsoIfItReturnsOnlyAfterTheGapHasExpired` is expected to fail.
 
-**For users.** A consumer whose creation a recovery has lost starts anew with no error if it stays away for longer than the history's retention.
+**For users.** A consumer that is newer than a restored backup, or that a recovery has lost and that stays away beyond the retention, starts anew with no error unless it stores its position.

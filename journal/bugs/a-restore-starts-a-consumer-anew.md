@@ -1,11 +1,15 @@
 # After a restore, a consumer that was behind starts anew with no error
 
-Reports: none. Harm: wrong answer. State: not reproduced.
+Reports: none. Harm: wrong answer. State: fixed.
 
 **Found by** a reading of the code.
 
-**How it showed.** It has not been run, so it has no test yet.
+**How it showed.** A consumer that relied on its acknowledged position was new to the restored cluster, and got neither its unread commits nor an error.
 
-**Cause.** A backup holds no consumers, and `Starts` knows only the gaps of recoveries. A stored position is refused, but an acknowledged one is simply gone.
+**Cause.** A backup held no consumers.
 
-**For users.** After a restore, a consumer that was behind the backup probably skips those commits with no error, unless it seeks to a stored position.
+**Fix.** A backup holds each consumer's name, pattern and identity, and a continuous one looks for changes every second. A restore creates them, before it opens the cluster, at a position that lies before every history. A read from there fails, with the end of the restore as the oldest position. Consumers that the backup does not know are [a case of their own](a-lost-consumer-starts-anew.md).
+
+**Cost.** There is a new message, and backups have a new part. `status` reports the restored consumers as lost until they go on or are removed.
+
+**Test.** `WholeHistoryTest.aRestoredConsumerIsToldOfTheGapAndThenGetsOnlyNewCommits`, and the test of revocations and consumers in `ContinuousBackupTest`.

@@ -24,3 +24,5 @@
 This was the third such straggler, so the judge no longer needs a quiet cluster for that comparison. The workload is the same. `WholeHistoryTest.theFeedAddsUpToTheSharesWhileCommitsGoOn` fails with the old judge.
 
 `WholeHistoryTest.oneEarlyStampAddsNoLaterCommitToAMoment`, as an expected failure, demanded a moment that lacks a commit of the same share with an earlier stamp. That contradicts `aTimeOfDayHasAllCommitsStampedByThenThoughTheClocksWentBack`. It now demands the unchanged moment for another share, and a refusal for the same one. Tests that called `Feeds.timeAt` call `MomentSearch.timeAt`, with the same assertions.
+
+`wire-vectors.test.ts` leaves out the vector of `RestoreConsumer`, a new message that the TypeScript client never sends.

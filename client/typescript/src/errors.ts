@@ -17,7 +17,7 @@ export class NotRetainedError extends HawserError {
     super(
       consumer === undefined
         ? "The cluster's history does not reach back so far. 'hawser status' says how much it has."
-        : `The consumer '${consumer}' would miss commits, which are no longer retained or were lost in a recovery. ` +
+        : `The consumer '${consumer}' would miss commits, which are no longer retained or were lost in a recovery or a restore. ` +
             `Copy the shares afresh, or accept the gap and go on after position ${oldestPosition}.`,
     );
   }

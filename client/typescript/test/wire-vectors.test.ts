@@ -292,7 +292,8 @@ test('every message to a gateway has the bytes that Java gives it', () => {
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
   };
   const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);
-  expect(Object.fromEntries(encoded)).toEqual(vectors.toGateway);
+  // Only the command line restores a cluster.
+  expect(Object.fromEntries(encoded)).toEqual({ ...vectors.toGateway, restoreConsumer: undefined });
 });
 
 test("a packet of all Java's messages to a process is read as they were meant", () => {

@@ -4,7 +4,9 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Feed;
 import dev.hawser.Hawser;
+import dev.hawser.NotRetainedException;
 import dev.hawser.OutcomeUnknownException;
 import dev.hawser.Ref;
 import dev.hawser.Share;
@@ -82,7 +84,8 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void aMomentOfAnAbsenceHasJustItsIndexesAndEmptySharesAndEveryRestoreKeepsRevocations() throws Exception {
+    void aMomentOfAnAbsenceHasJustItsIndexesAndEmptySharesAndEveryRestoreKeepsRevocationsAndConsumers()
+            throws Exception {
         Path file = folder.resolveSibling("port.backup");
         var numbers = new IndexDefinition("numbers", "yard/*", "slots", "number", true);
         var seals = new IndexDefinition("seals", "yard/*", "slots", "seal", true);
@@ -99,7 +102,11 @@ class ContinuousBackupTest {
             hawser.admin("drop-index", Json.write(numbers));
             hawser.admin("create-index", Json.write(seals));
             hawser.create("yard/later");
-            following(cluster, () -> hawser.admin("revoke", Json.write(thief)));
+            hawser.feed("billing", "yard/*");
+            following(cluster, () -> {
+                awaitThePresent();
+                hawser.admin("revoke", Json.write(thief));
+            });
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
@@ -114,7 +121,11 @@ class ContinuousBackupTest {
             assertThat(Json.read(hawser.admin("revocations", "{}"), Revocations.class)
                             .all())
                     .containsExactly(thief);
+            Feed feed = hawser.feed("billing", "yard/*", Feed.Start.NOW);
+            assertThatThrownBy(feed::next).isInstanceOf(NotRetainedException.class);
         }
+        assertThat(BackupFile.verify(file).consumers())
+                .anyMatch(consumer -> consumer.name().equals("billing"));
         assertThat(BackupFile.verify(file).revocations().all()).containsExactly(thief);
     }
 
@@ -322,12 +333,16 @@ class ContinuousBackupTest {
         try {
             await(() -> hawser("restore", "--check", folder).exitStatus() == 0);
             work.run();
-            Instant done = Instant.now();
-            await(() -> hawser("restore", "--check", "--at", done, folder).exitStatus() == 0);
+            awaitThePresent();
         } finally {
             backup.interrupt();
             backup.join();
         }
+    }
+
+    private void awaitThePresent() {
+        Instant now = Instant.now();
+        await(() -> hawser("restore", "--check", "--at", now, folder).exitStatus() == 0);
     }
 
     private static void await(BooleanSupplier condition) {

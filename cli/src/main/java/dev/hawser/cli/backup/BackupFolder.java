@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Revocations;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -130,14 +132,17 @@ record BackupFolder(Path path) {
         return end;
     }
 
-    /** Returns the latest that the backup knows. A token is no safer because the data goes back to before its revocation. */
-    Revocations revocations() throws IOException {
+    /** What a restore takes as the backup last knew it. That the data goes back makes no token safer, and no consumer new. */
+    record Latest(Revocations revocations, List<ConsumerEntry> consumers) {}
+
+    Latest latest() throws IOException {
         int base = bases().last();
-        var latest = new AtomicReference<>(manifest(base).revocations());
+        Manifest manifest = manifest(base);
+        var latest = new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers()));
         readLogs(base, next -> {
-            if (next.revocations() != null) {
-                latest.set(next.revocations());
-            }
+            latest.updateAndGet(before -> new Latest(
+                    Objects.requireNonNullElse(next.revocations(), before.revocations),
+                    Objects.requireNonNullElse(next.consumers(), before.consumers)));
             return true;
         });
         return Objects.requireNonNull(latest.get());

@@ -5,6 +5,7 @@ import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.server.admin.ClusterStatus;
@@ -67,6 +68,7 @@ public final class Copies {
                     indexes,
                     revocationsIn(hawser),
                     copy.reached(),
+                    Futures.await(((HawserClient) hawser).feeds().listForBackup()),
                     path);
         }
     }
@@ -79,6 +81,7 @@ public final class Copies {
             List<IndexDefinition> indexes,
             Revocations revocations,
             HistoryPosition witness,
+            List<ConsumerEntry> consumers,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -97,7 +100,8 @@ public final class Copies {
                 shares.stream().map(ListedShare::id).toList(),
                 indexes,
                 revocations,
-                witness);
+                witness,
+                consumers);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 

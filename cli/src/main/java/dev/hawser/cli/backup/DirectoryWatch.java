@@ -3,29 +3,37 @@ package dev.hawser.cli.backup;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Increment;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the increments of one log what only the directory knows: the indexes, the revocations and the chronicle. */
+/** Adds to the increments of one log what the history lacks: the directory's indexes, revocations and chronicle, and the consumers. */
 final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
+
+    private static final long CONSUMERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final HawserClient hawser;
     private long version;
     private @Nullable Revocations revocations;
     private long chronicledThrough;
     private @Nullable CompletableFuture<Chronicle> asked;
+    private @Nullable List<ConsumerEntry> consumers;
+    private CompletableFuture<List<ConsumerEntry>> listing;
+    private long listedAtNanos = System.nanoTime();
 
     DirectoryWatch(HawserClient hawser) {
         this.hawser = hawser;
+        listing = hawser.feeds().listForBackup();
     }
 
     /** Takes an increment, and the version of the directory as of its end. */
@@ -37,13 +45,31 @@ final class DirectoryWatch {
         boolean isChronicleDue = increment.wholeAtMicros() != 0
                 || chronicledThrough < increment.through().time();
         return new LoggedIncrement(
-                increment, hasChanged, indexes, revoked, isChronicleDue ? nextChronicle() : Chronicle.NONE);
+                increment,
+                hasChanged,
+                indexes,
+                revoked,
+                isChronicleDue ? nextChronicle() : Chronicle.NONE,
+                changedConsumers());
     }
 
     private @Nullable Revocations changedRevocations() {
         Revocations before = revocations;
         revocations = Copies.revocationsIn(hawser);
         return revocations.equals(before) ? null : revocations;
+    }
+
+    /** It waits for nothing, and so goes by the last answer that has come. */
+    private @Nullable List<ConsumerEntry> changedConsumers() {
+        List<ConsumerEntry> before = consumers;
+        if (listing.isDone()) {
+            consumers = listing.isCompletedExceptionally() ? before : listing.join();
+            if (System.nanoTime() - listedAtNanos >= CONSUMERS_EVERY_NANOS) {
+                listedAtNanos = System.nanoTime();
+                listing = hawser.feeds().listForBackup();
+            }
+        }
+        return Objects.equals(consumers, before) ? null : consumers;
     }
 
     /** What fails or comes late is made up for with a later increment. */

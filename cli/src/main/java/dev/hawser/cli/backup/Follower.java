@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,11 @@ import org.jspecify.annotations.Nullable;
  * lasts. Later bases, which keep restores short, are made from the folder itself on a second thread.
  */
 final class Follower implements AutoCloseable {
+    private static final String CONSUMER_PREFIX = "backup/";
+
+    /** Matches the consumers of continuous backups. */
+    static final Pattern CONSUMER = Pattern.compile(CONSUMER_PREFIX + "[0-9a-f]{8}");
+
     private static final Duration REST = Duration.ofMillis(200);
     private static final Duration SYNC_EVERY = Duration.ofMillis(200);
     private static final Duration ACKNOWLEDGE_EVERY = Duration.ofSeconds(1);
@@ -170,7 +176,7 @@ final class Follower implements AutoCloseable {
             return;
         }
         // The cluster needs the consumer only to warn when the backup falls behind.
-        String consumer = "backup/"
+        String consumer = CONSUMER_PREFIX
                 + HexFormat.of()
                         .toHexDigits(folder.path().toRealPath().toString().hashCode());
         Feed progress = hawser.feed(consumer, "*", Feed.Start.NOW);

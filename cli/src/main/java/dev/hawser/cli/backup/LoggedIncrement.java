@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param listsIndexes whether the indexes may have changed. If so, it has all that there are from here on
  * @param revocations all that there are from here on, or null if they have not changed
  * @param chronicle the next part of the directory's, which may begin and end at other times than the increment
+ * @param consumers all that there are from here on, or null if they have not changed
  */
 record LoggedIncrement(
         Increment increment,
         boolean listsIndexes,
         List<IndexDefinition> indexes,
         @Nullable Revocations revocations,
-        Chronicle chronicle) {
+        Chronicle chronicle,
+        @Nullable List<ConsumerEntry> consumers) {
     void write(ByteWriter out) {
         increment.write(out);
         out.writeBoolean(listsIndexes)
@@ -31,6 +34,9 @@ record LoggedIncrement(
             revocations.write(out);
         }
         chronicle.write(out);
+        if (consumers != null) {
+            out.writeList(consumers, ConsumerEntry::write);
+        }
     }
 
     static LoggedIncrement read(ByteReader in, int format) {
@@ -39,6 +45,7 @@ record LoggedIncrement(
                 in.readBoolean(),
                 in.readList(IndexDefinition::read),
                 format >= 4 && in.readBoolean() ? Revocations.read(in) : null,
-                format >= 4 ? Chronicle.read(in) : Chronicle.NONE);
+                format >= 4 ? Chronicle.read(in) : Chronicle.NONE,
+                format >= 4 && in.hasMore() ? in.readList(ConsumerEntry::read) : null);
     }
 }

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
@@ -20,6 +21,7 @@ import java.util.List;
  * @param ids for each share, what that history calls it. There are none if the backup cannot be rolled forward
  * @param witness a position at or after its time that names a commit. A cluster that was rolled back uses its times again, so only one that
  *     has this position may continue the backup. An older backup's names nothing
+ * @param consumers a restored cluster has these, to tell them that their history is gone
  */
 public record Manifest(
         long id,
@@ -32,7 +34,8 @@ public record Manifest(
         List<Integer> ids,
         List<IndexDefinition> indexes,
         Revocations revocations,
-        HistoryPosition witness) {
+        HistoryPosition witness,
+        List<ConsumerEntry> consumers) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -55,7 +58,8 @@ public record Manifest(
                 List.of(),
                 indexes,
                 revocations,
-                HistoryPosition.START);
+                HistoryPosition.START,
+                List.of());
     }
 
     void write(ByteWriter out) {
@@ -70,6 +74,7 @@ public record Manifest(
                 .writeList(indexes, IndexDefinition::write);
         revocations.write(out);
         witness.write(out);
+        out.writeList(consumers, ConsumerEntry::write);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -95,6 +100,7 @@ public record Manifest(
                         in.readList(ByteReader::readInt),
                         in.readList(IndexDefinition::read),
                         format < 4 ? Revocations.NONE : Revocations.read(in),
-                        in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START);
+                        in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START,
+                        in.hasMore() ? in.readList(ConsumerEntry::read) : List.of());
     }
 }

@@ -208,14 +208,16 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
             if (exactness != Exactness.COMMITS) {
                 refuseIfAny(inventory.sharesInDoubt(spool, isWanted));
             }
+            BackupFolder.Latest latest = folder.latest();
             return Copies.write(
                     spool,
                     manifest.history(),
                     time,
                     timeOfDay,
                     inventory.indexes(),
-                    folder.revocations(),
+                    latest.revocations(),
                     end.position(),
+                    latest.consumers(),
                     path);
         }
     }

@@ -4,10 +4,13 @@ import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.cli.common.UnheldLease;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
@@ -71,6 +74,7 @@ public final class Restorer {
             var restorer = new Restorer(hawser, manifest.id(), order, leased);
             restorer.revoke(manifest.revocations());
             restorer.copyWithIndexes(manifest, sizes, path);
+            restorer.add(manifest.consumers());
             restorer.give(new RestoreStep(manifest.id(), manifest.indexes().size(), "finish-restore", order));
         }
         return manifest;
@@ -101,6 +105,15 @@ public final class Restorer {
         for (Revocation revocation : revocations.all()) {
             if (!present.cover(revocation.kind(), revocation.value(), revocation.issuedThrough())) {
                 step("revoke", revocation);
+            }
+        }
+    }
+
+    /** A continuous backup does not follow a restored cluster, so its consumer would only be reported as lost. */
+    private void add(List<ConsumerEntry> consumers) {
+        for (ConsumerEntry consumer : consumers) {
+            if (!Follower.CONSUMER.matcher(consumer.name()).matches()) {
+                Futures.await(((HawserClient) hawser).feeds().restore(backup, consumer));
             }
         }
     }

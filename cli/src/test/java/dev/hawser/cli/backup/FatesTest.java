@@ -45,19 +45,19 @@ class FatesTest {
                 ShareEntry: deleting movingTo callingOff deletionAskedAt
                 GroupState: undecided moves isFinal
                 """),
-        /** A restored cluster starts without these: it takes writes, has no consumers, drains or outcomes, and places shares anew. */
+        /** A restored cluster starts without these: it takes writes, has no drains or outcomes, and places shares anew. */
         RECOVERED("""
                 DirectoryState: fencedThrough orders chronicle
                 Directory: secret placement readOnly
                 Layout: replicas servers
                 ShareEntry: id group firstGroup moves
-                GroupState: ledger returned ages pastForces retiredGroups bornAfter consumers hasHistory highestPartner
+                GroupState: ledger returned ages pastForces retiredGroups bornAfter hasHistory highestPartner
                 GroupState: deletionVersion readOnly deleted
                 """),
         RESTORED("""
                 Directory: revocations indexes
                 ShareEntry: generation
-                GroupState: uniqueIndexes
+                GroupState: uniqueIndexes consumers
                 """),
         /** Leases are among the objects, but an import or a restore gives them tokens that nobody holds. A recovery keeps those. */
         EXPORTED("""

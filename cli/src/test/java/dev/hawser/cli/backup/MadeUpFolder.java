@@ -43,6 +43,7 @@ record MadeUpFolder(BackupFolder files) {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
+                    List.of(),
                     files.base(number));
         }
     }
@@ -66,7 +67,7 @@ record MadeUpFolder(BackupFolder files) {
         HistoryRecord.finish(records, 0);
         var increment = new Increment(
                 HistoryPosition.after(Micros.ofSeconds(time)), 0, List.of(), false, List.of(), records.toSlice());
-        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE);
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null);
     }
 
     static LoggedIncrement caughtUp(long time) {
@@ -78,7 +79,7 @@ record MadeUpFolder(BackupFolder files) {
         long micros = Micros.ofSeconds(time);
         var increment =
                 new Increment(HistoryPosition.after(micros), micros, shares, true, List.of(), Slice.of(new byte[0]));
-        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle);
+        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null);
     }
 
     RestorePoint at(long timeOfDay) throws IOException {

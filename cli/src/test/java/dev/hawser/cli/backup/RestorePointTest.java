@@ -55,6 +55,7 @@ class RestorePointTest {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
+                    List.of(),
                     folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.
@@ -73,7 +74,7 @@ class RestorePointTest {
                     List.of(),
                     records.toSlice());
             try (RecordWriter log = folder.beginLog(commit, HISTORY, HistoryPosition.after(timeOf(commit - 1)))) {
-                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE)::write);
+                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null)::write);
                 log.sync();
             }
             if (commit % 5 == 0) {

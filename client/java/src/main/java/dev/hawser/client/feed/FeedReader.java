@@ -92,7 +92,7 @@ public final class FeedReader implements Feed {
         if (reply instanceof ToProcess.NotRetained lost) {
             String oldest = positions.format(HistoryPosition.after(lost.wholeAfter()));
             throw new NotRetainedException(
-                    ("The consumer '%s' would miss commits, which are no longer retained or were lost in a recovery. Copy the shares"
+                    ("The consumer '%s' would miss commits, which are no longer retained or were lost in a recovery or a restore. Copy the shares"
                                     + " afresh, or accept the gap and go on after position %s.")
                             .formatted(consumer.name(), oldest),
                     oldest);

@@ -58,6 +58,18 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
                         .toList());
     }
 
+    /** Returns the consumers as a backup holds them. */
+    public CompletableFuture<List<ConsumerEntry>> listForBackup() {
+        return ask(ToGateway.ListConsumers::new)
+                .thenApply(reply -> reply.consumers().stream()
+                        .map(each -> each.at(HistoryPosition.BEFORE_RESTORE))
+                        .toList());
+    }
+
+    public CompletableFuture<?> restore(long backup, ConsumerEntry consumer) {
+        return ask(number -> new ToGateway.RestoreConsumer(number, backup, consumer));
+    }
+
     /** Fails unless the text is a position of this cluster. Opening a feed may create its consumer, so a request's position is checked first. */
     public CompletableFuture<?> checkPosition(String position) {
         return ask(ToGateway.ListConsumers::new).thenApply(known -> new Positions(known.history()).parse(position));

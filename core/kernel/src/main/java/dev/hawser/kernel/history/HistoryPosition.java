@@ -25,6 +25,9 @@ public record HistoryPosition(long time, TxId id, long part) implements Comparab
     /** It lies before every record. */
     public static final HistoryPosition START = after(0);
 
+    /** It lies before the start of every history, and so is where a restore leaves the consumers of the old cluster. */
+    public static final HistoryPosition BEFORE_RESTORE = after(0, new TxId(0, 0, 0));
+
     /** It lies after every record. */
     public static final HistoryPosition END = after(Long.MAX_VALUE);
 

@@ -7,6 +7,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
@@ -255,6 +256,14 @@ public sealed interface ToGateway extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(84).writeVarint(request).writeString(consumer).writeVarint(serial);
+        }
+    }
+
+    /** Gives a cluster that is being restored from this backup one of the old cluster's consumers, from version 9. */
+    record RestoreConsumer(int request, long backup, ConsumerEntry consumer) implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            consumer.write(out.writeByte(151).writeVarint(request).writeLong(backup));
         }
     }
 
@@ -661,6 +670,7 @@ public sealed interface ToGateway extends Message {
                         Selection.read(in));
             case 83 -> new ListConsumers(in.readInt());
             case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
+            case 151 -> new RestoreConsumer(in.readInt(), in.readLong(), ConsumerEntry.read(in));
             case 85 -> new AskPresent(in.readInt(), in.readString(), in.readVarint());
             case 86 -> new FindTime(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);

@@ -125,6 +125,10 @@ class WireVectorsTest {
         messages.put("readFeed", new ToGateway.ReadFeed(2, "yard/*", POSITION, 300));
         messages.put("keepPosition", new ToGateway.KeepPosition(2, "billing", 300, HistoryPosition.after(300)));
         messages.put("listConsumers", new ToGateway.ListConsumers(2));
+        messages.put(
+                "restoreConsumer",
+                new ToGateway.RestoreConsumer(
+                        2, 5, new ConsumerEntry("billing", 300, "yard/*", 7, "ann", HistoryPosition.BEFORE_RESTORE)));
         messages.put("removeConsumer", new ToGateway.RemoveConsumer(2, "billing", 300));
         messages.put("askPresent", new ToGateway.AskPresent(2, "yard/*", 300));
         messages.put("findTime", new ToGateway.FindTime(2, 300));

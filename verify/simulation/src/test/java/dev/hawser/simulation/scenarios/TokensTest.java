@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -127,6 +128,10 @@ class TokensTest {
                 new Row(
                         new ToGateway.ListConsumers(1),
                         isEmpty(ToProcess.Consumers.class, ToProcess.Consumers::consumers)),
+                new Row(
+                        new ToGateway.RestoreConsumer(
+                                1, 5, new ConsumerEntry("billing", 0, "*", 0, "", HistoryPosition.START)),
+                        FORBIDDEN),
                 new Row(new ToGateway.RemoveConsumer(1, "billing", consumer), FORBIDDEN),
                 new Row(
                         new ToGateway.ListShares(1, ""),

@@ -3,16 +3,21 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.hawser.Feed;
+import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
+import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
@@ -35,6 +40,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -254,6 +261,42 @@ class WholeHistoryTest extends FeedStory {
             assertThatThrownBy(() -> cluster.await(read, patience, "it is read"))
                     .hasStackTraceContaining("does not reach back so far");
         }
+    }
+
+    @Test
+    void aRestoredConsumerIsToldOfTheGapAndThenGetsOnlyNewCommits() {
+        var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
+        long patience = Micros.ofSeconds(10);
+        cluster.awaitReady();
+        SimulatedClient tool = cluster.newClient(0);
+        Feeds feeds = tool.hawser().feeds();
+        String order = Json.write(Order.forBackup(5, Micros.ofSeconds(1_000)));
+        var billing = new ConsumerEntry("billing", 9, "yard", 7, "ann", HistoryPosition.after(300));
+        Consumer<String> writeTo = name -> {
+            SimulatedClient writer = cluster.connect(List.of(name));
+            var moves = writer.share(name).counter("moves");
+            cluster.await(writer.hawser().runAsync(tx -> moves.add(tx, 1)), patience, "it writes");
+        };
+        cluster.await(tool.hawser().adminAsync("begin-restore", order), patience, "it begins");
+        writeTo.accept(Provenance.restoringName("yard", 0));
+        cluster.await(feeds.restore(5, billing), patience, "the consumer is restored");
+        cluster.await(tool.hawser().adminAsync("finish-restore", order), patience, "it ends");
+        writeTo.accept("yard");
+        cluster.timeline().runFor(Micros.ofSeconds(2));
+
+        assertThat(cluster.status().problems()).singleElement().asString().contains("'billing' has missed commits");
+        assertThat(cluster.await(feeds.list(), patience, "it lists"))
+                .allMatch(each -> each.identity().equals("ann"));
+        FeedReader feed = cluster.await(feeds.open("billing", "yard", Feed.Start.NOW), patience, "it opens");
+        Supplier<FeedBatch> next =
+                () -> feed.take(cluster.await(feed.askForPage(HistoryPage.MAX_BYTES), patience, "it reads"));
+        feed.seek(catchThrowableOfType(NotRetainedException.class, next::get).oldestPosition());
+        assertThat(next.get().commits())
+                .singleElement()
+                .satisfies(commit ->
+                        assertThat(commit.changes().get(0).afterJson()).isEqualTo("2"));
+        assertThatThrownBy(() -> cluster.await(feeds.restore(5, billing), patience, "a stalled run wakes"))
+                .hasStackTraceContaining("restored by another run");
     }
 
     @Test

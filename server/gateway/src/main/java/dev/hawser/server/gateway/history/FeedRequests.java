@@ -33,8 +33,13 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
         Problem problem = problemWith(request);
         if (problem != null) {
             answer.fail(problem);
+        } else if (request instanceof ToGateway.RestoreConsumer restore) {
+            exchange.catalog.read(true, exchange.routes.loop(), answer.after(directory -> restore(restore, directory)));
         } else if (layout == null || exchange.catalog.awaitsRestore()) {
             fail(Problem.Code.UNAVAILABLE, "this cluster serves nothing until 'hawser restore' has finished");
+        } else if (request instanceof ToGateway.ReadFeed read && read.after().equals(HistoryPosition.BEFORE_RESTORE)) {
+            exchange.catalog.read(
+                    false, exchange.routes.loop(), answer.after(directory -> tellOfRestore(read, directory)));
         } else if (request instanceof ToGateway.ReadFeed read) {
             Pages.read(exchange, layout, read, answer);
         } else if (request instanceof ToGateway.FindTime find) {
@@ -80,6 +85,12 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
             return either(problemWithName(open.consumer()), problemWithPattern(open.pattern()));
         } else if (request instanceof ToGateway.KeepPosition keep) {
             return either(problemWithName(keep.consumer()), problemWithPosition(keep.position()));
+        } else if (request instanceof ToGateway.RestoreConsumer restore) {
+            return identity.isAdmin()
+                    ? either(
+                            problemWithName(restore.consumer().name()),
+                            problemWithPattern(restore.consumer().pattern()))
+                    : new Problem(Problem.Code.FORBIDDEN, "a restore takes the admin right on every share");
         }
         return request instanceof ToGateway.RemoveConsumer remove ? problemWithName(remove.consumer()) : null;
     }
@@ -145,6 +156,25 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                         new Starts(exchange, layout).ofOldestConsumer(createAfter);
                     }
                 }));
+    }
+
+    private void restore(ToGateway.RestoreConsumer restore, Directory directory) {
+        if (directory.provenance().isRestoring(restore.backup())) {
+            change(
+                    ConsumerChange.Kind.CREATE,
+                    restore.consumer().at(HistoryPosition.BEFORE_RESTORE),
+                    found -> reply(restore, found.highest(), found.consumers()));
+        } else {
+            fail(Problem.Code.INVALID, "the cluster has been restored by another run, and is open");
+        }
+    }
+
+    /** A consumer that accepts the gap must not take the restore's own writes for new commits. */
+    private void tellOfRestore(ToGateway.ReadFeed read, Directory directory) {
+        long restored = directory.provenance().pastStart();
+        new Starts(exchange, directory.layout())
+                .ofOldestConsumer(answer.after(oldest ->
+                        answer.accept(new ToProcess.NotRetained(read.request(), Math.max(oldest, restored)))));
     }
 
     private void replyToOpen(ToGateway.OpenFeed open, long time, List<ConsumerEntry> found) {
