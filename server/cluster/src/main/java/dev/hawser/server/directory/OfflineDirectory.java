@@ -10,10 +10,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Group 0's state during a recovery: it is replayed, and then turned into the first directory of the new cluster. */
 public final class OfflineDirectory implements SealedLog.Player {
+    private static final String NAMELESS = "recovered-";
+
+    private final List<Directory> seen = new ArrayList<>();
     private @Nullable DirectoryState state;
 
     @Override
@@ -32,8 +36,25 @@ public final class OfflineDirectory implements SealedLog.Player {
         }
     }
 
+    /** Takes an earlier version, which may still have a deleted share's name. */
+    public void consult(Directory earlier) {
+        seen.add(earlier);
+    }
+
+    /** Returns a share's entry in the latest version, or else in any other that it has seen. */
+    public @Nullable ShareEntry lastKnown(int id) {
+        return Stream.concat(Stream.of(directory()), seen.stream())
+                .map(version -> version.shares().get(id))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     /** Takes a server's copy if it is later than all that the log has, and tells whether it did. */
     public boolean adopt(Directory copy) {
+        if (state != null) {
+            consult(state.directory());
+        }
         boolean isLater = state == null || copy.version() > state.directory().version();
         if (isLater) {
             state = new DirectoryState(copy, state == null ? 0 : state.fencedThrough());
@@ -63,11 +84,16 @@ public final class OfflineDirectory implements SealedLog.Player {
 
     /** Returns an entry for a share whose creation the log has lost, and its name with it. */
     public ShareEntry nameless(int id, int group) {
-        String name = "recovered-" + id;
+        String name = NAMELESS + id;
         while (directory().shares().get(name) != null) {
             name += "-";
         }
         return new ShareEntry(id, name, directory().nextGeneration(), group, false);
+    }
+
+    /** Tells whether a share's name may be one that {@link #nameless} has made up. */
+    public static boolean isMadeUp(int id, String name) {
+        return name.startsWith(NAMELESS + id);
     }
 
     /** Takes all shares that remain, by id. Every other id up to the highest counts as deleted. */

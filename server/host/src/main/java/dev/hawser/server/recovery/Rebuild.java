@@ -244,6 +244,8 @@ public final class Rebuild {
                 doubt(
                         Directory.GROUP,
                         List.of("Server %d has another history of the directory.".formatted(folder.server())));
+            } else {
+                directory.consult(Objects.requireNonNull(folder.directory()));
             }
         }
     }

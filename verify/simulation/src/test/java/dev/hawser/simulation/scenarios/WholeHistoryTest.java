@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
+import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
@@ -24,6 +25,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.history.HistorySettings;
@@ -134,6 +136,52 @@ class WholeHistoryTest extends FeedStory {
         write(client, "share1", 30, 5_000);
         story.passMillis(1_500);
         assertThat(story.cluster.status().problems()).singleElement().asString().contains("no longer retained");
+    }
+
+    @Test
+    void aShareWhoseDeletionIsAmongTheLostCommitsKeepsItsName() {
+        SimulatedClient client = story.connect("share0", "share1");
+        open(client, "billing");
+        write(client, "share1", 1, 10);
+        write(client, "share0", 1, 10);
+        story.passMillis(2_000);
+        story.cluster.server(1).kill();
+        story.passMillis(3_000);
+        story.await(client.hawser().deleteAsync("share1"));
+        story.passMillis(3_000);
+        client.process().kill();
+        recover(List.of(story.cluster.server(1), story.cluster.server(4)));
+
+        assertThat(next(open(story.cluster.newOperatorsTool(), "billing")).commits())
+                .flatExtracting(FeedCommit::changes)
+                .extracting(FeedChange::share)
+                .containsExactly("share1", "share0");
+    }
+
+    @Test
+    void theCommitsOfAShareWhoseNameIsLostAreNotSkipped() {
+        SimulatedServer holder = story.cluster.server(story.leaderOf("share0").id() % 3 + 1);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 1, 10);
+        story.passMillis(2_000);
+        holder.process().stall("disk-chores", Micros.ofSeconds(60));
+        Runnable hear = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> !to.equals(new Mailbox(holder.id(), Mailbox.Kind.RAFT, Directory.GROUP)));
+        story.passMillis(3_000);
+        SimulatedClient founder = story.connect("share9");
+        write(founder, "share9", 1, 10);
+        write(client, 1, 10);
+        List.of(client, founder).forEach(each -> each.process().kill());
+        story.passMillis(500);
+        holder.kill();
+        hear.run();
+        recover(List.of(holder));
+
+        FeedReader feed = open(story.cluster.newOperatorsTool(), "billing");
+        assertThat(next(feed).commits()).hasSize(1);
+        assertThatThrownBy(() -> next(feed)).isInstanceOf(NotRetainedException.class);
     }
 
     @Test

@@ -447,7 +447,8 @@ public final class HistoryService {
         List<HistoryPosition> trail = List.of();
         if (run != null) {
             var pages = new PageReader(run, read.after());
-            page = pages.read(read.pattern(), read.maxBytes(), share -> nameOf(share, history));
+            boolean precedesHole = run.startTime() < history.wholeAfter();
+            page = pages.read(read.pattern(), read.maxBytes(), share -> nameOf(share, history), precedesHole);
             trail = pages.trail();
         }
         var question = new LargeAnswers.Question(lane, read.request());

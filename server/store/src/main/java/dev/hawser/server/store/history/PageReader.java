@@ -10,6 +10,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.directory.OfflineDirectory;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,8 +67,9 @@ final class PageReader {
                 .toList();
     }
 
-    /** The page ends before any record with a share whose name is not known, since that might match. */
-    HistoryPage read(String pattern, int maxBytes, IntFunction<@Nullable String> nameOf) throws IOException {
+    /** The page ends before any record with a share whose name is not known, since that might match. Before a recovery's gap, that goes for a made-up name too. */
+    HistoryPage read(String pattern, int maxBytes, IntFunction<@Nullable String> nameOf, boolean precedesHole)
+            throws IOException {
         visit(
                 summary -> {
                     noteIfBefore(summary.highest());
@@ -101,6 +103,11 @@ final class PageReader {
                     }
                     boolean isWanted = NamePatterns.matches(
                             pattern, ListedShare.of(next.share(), name).name());
+                    if (!isWanted && precedesHole && OfflineDirectory.isMadeUp(next.share(), name)) {
+                        HistoryPosition before =
+                                HistoryPosition.after(record.position().wholeTime());
+                        return new HistoryPage(reached.max(before), names, out.toSlice());
+                    }
                     matches.put(next.share(), isWanted);
                     if (isWanted) {
                         names.put(next.share(), name);

@@ -90,7 +90,7 @@ public final class OfflineShares {
                     .map(this::group)
                     .toList();
             if (deleted.contains(id)) {
-                ShareEntry entry = listed.get(id);
+                ShareEntry entry = directory.lastKnown(id);
                 noteName(entry != null ? entry : directory.nameless(id, 1), concerned);
                 concerned.forEach(group -> group.log(List.of(new Command.Delete(id, IdRanges.NONE))));
             } else {
