@@ -15,7 +15,11 @@ Reports: two trials on real processes. Harm: broken promise. State: partly fixed
 
 **Second fix.** Every torn commit is later than the time up to which all groups are complete, and its surviving parts are in the history. The report now ends with the `hawser history` command that lists those commits, with their ids and changes. That needs no outcome and no share's place. On real processes it listed just the two torn commits of a rolled-back folder. On a busy cluster most of what it lists is whole.
 
-**What is left.** The report itself does not name them, so the operator sees them only after accepting the loss, though before any share is reopened. The older history is in no sealed file, and its records do not say which other groups a commit had. Both would take new formats, and sealed files as large as the history. So this is no limit of every design, though any must stop at the end of what it retains. A cluster that has only ever had one data group tears nothing, since each commit is one record of one log.
+**What is left.** The report itself does not name them, so the operator sees them only after accepting the loss, though before any share is reopened. A cluster that has only ever had one data group tears nothing, since each commit is one record of one log.
+
+**Why no complete fix exists.** A volume can be rolled back by any length of time, and a group that loses all its disks tears every commit that it ever shared. To name each, the other groups would have to keep the id of every commit across groups for ever, which no bounded disk can. So any design names them only as far back as it retains them.
+
+That point could be moved from the last checkpoint to the end of the history. We designed that, and did not build it. Blocks would list each commit's groups, and `recover seal` would copy those lists. A server cannot know at that time whether anything is lost, so every seal would read up to 32 GB and write up to several more, during an outage. The report of a lost group would have many millions of lines, and so need a limit again. It would still miss the commits from before the upgrade, and those of a cluster without history.
 
 **Test.** `RecoverTest.aTornCommitThatItsPartnerHasForgottenIsNamedAndBothItsSharesAreClosed`. The simulation's `LossCheck` demands that no part of any torn commit is served. It allows an unnamed one only if the report says that some are forgotten, which it now does only for a checkpoint that rests on a lost word, or a group that went on after its loss.
 

@@ -1,6 +1,6 @@
 # A restore puts all large shares into one group
 
-Reports: none. Harm: broken promise. State: partly fixed.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** a tester of the operator's tools.
 
@@ -32,8 +32,8 @@ The tests are in `LargeSharesTest`, of which three fail without the search, and 
 
 **Fifth fix.** Where a server would be nearly full, shares move for any gain, and no longer only for 2%. The test is `LargeSharesTest.nearlyFullStoresAreEvenedOutForAnyGain`.
 
-**What remains.** Nothing, if the new cluster has one data group, as there is then no choice. With several, a cluster within about a hundredth of its limit may not fit, as the search is not exact. To mend that, a backup would have to record the old places of shares and replicas, and the restore would have to move both. `LargeSharesTest.sharesThatFilledThirtyStoresExactlyFitIntoThemAgain` is expected to fail.
+**Sixth fix.** A cluster within about a hundredth of its limit could still fail to fit, as the search is not exact. Recording the old places would have helped only new backups, and only with the same replicas. So a restore may now fill a heap to 53% and not 50%, which is five times the worst gap that was measured. Nothing else runs then, and indexes may already take a heap to 60%. The cost is that such a cluster opens full, and takes no growth until there is room.
+
+The tests are `FullRestoreTest`, which failed before, and `LargeSharesTest.sharesThatFilledThirtyStoresExactlyFitIntoThemAgain`.
 
 **Review.** A tester of the third fix read it, and restored seven shares of 14 to 28 MB and 30 small ones into three real stores with unequal heaps and one replica. One run had no fault, in one two restores ran at once (the second was refused when the first had finished), and in one the largest store was down for the first 8 s. Each left all three stores 29% full, and a new backup equalled the old one. Kills during the moves were not tried again.
-
-**For users.** With several data groups, a backup of servers that were within a hundredth of full may need more `memory` to restore.

@@ -7,3 +7,4 @@
 | `CsvTest`, the seeded tables | A doubt may be named by that line too. The scale is now checked as well as the value | The same |
 | `BulkCopiesTest`, the two former expected failures, and `ContinuousBackupTest.aReferenceOutOfTheRestoredShares...` | They give `--references`, and one first demands the refusal without it. What they demand of the references is the same | No rule can tell a successor from an unrelated cluster |
 | `BulkCopiesTest.aRestoreWritesNoHalfOfALease` and `noImportOrRestoreGivesALeaseBack` | They demand both halves under another token, and no longer neither. The next holder first deletes the entry | They demanded the loss of a confirmed entry |
+| `LargeSharesTest.sharesThatFilledThirtyStoresExactly...`, a former expected failure | It demands that the plan fits the room that a restore has, and no longer the one perfect plan | The fix is that room, which `FullRestoreTest` checks |

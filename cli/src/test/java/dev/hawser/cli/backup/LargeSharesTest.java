@@ -13,6 +13,7 @@ import dev.hawser.server.admin.ReadOnlyStatus;
 import dev.hawser.server.directory.Provenance.Phase;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.ServerEntry.Standing;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.testkit.TestCluster;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +25,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LargeSharesTest {
     @Test
@@ -106,7 +106,6 @@ class LargeSharesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-restore-lumps-the-large-shares.md", withExceptions = AssertionError.class)
     void sharesThatFilledThirtyStoresExactlyFitIntoThemAgain() {
         var random = new Random(1);
         ClusterStatus cluster =
@@ -119,7 +118,8 @@ class LargeSharesTest {
             }
         }
 
-        assertThat(fullest(cluster, afterMoves(cluster, shares))).isEqualTo(400 << 20);
+        assertThat(fullest(cluster, afterMoves(cluster, shares)))
+                .isLessThan((400.0 * (1 << 20)) * Heap.RESTORE_PERCENT / Heap.FULL_PERCENT);
     }
 
     private static double bestOfAllPlans(ClusterStatus cluster, List<Placed> shares, int next) {

@@ -25,11 +25,12 @@ final class HeapWatch {
         return level;
     }
 
-    void tick(long gatewayBytes) {
+    void tick(long gatewayBytes, boolean isRestoring) {
         heap.noteGateway(gatewayBytes);
         Heap.Report report = heap.report();
-        if (report.level() != level) {
-            level = report.level();
+        Heap.Level now = isRestoring ? report.levelInARestore() : report.level();
+        if (now != level) {
+            level = now;
             if (level == Heap.Level.ROOMY) {
                 LOG.info("The heap has room for more data again");
             } else {

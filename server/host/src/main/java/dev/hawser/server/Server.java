@@ -17,6 +17,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.PastForces;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
@@ -402,7 +403,9 @@ public final class Server {
         }
         Directory directory = control.copy().latest();
         diskWatch.tick(paths.silence());
-        heapWatch.tick(gateway == null ? 0 : gateway.dataBytes());
+        heapWatch.tick(
+                gateway == null ? 0 : gateway.dataBytes(),
+                directory != null && directory.provenance().phase() == Provenance.Phase.RESTORING);
         timeProblem = findTimeProblem();
         boolean serves = control.copy().fork() == null
                 && isDiskWorking()

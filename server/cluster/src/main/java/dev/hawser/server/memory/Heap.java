@@ -21,7 +21,10 @@ public final class Heap {
     public static final int WARN_PERCENT = 40;
 
     /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
-    static final int FULL_PERCENT = 50;
+    public static final int FULL_PERCENT = 50;
+
+    /** A restore cannot place the shares just as they were, and a backup of full servers must still fit into others of their size. */
+    public static final int RESTORE_PERCENT = 53;
 
     /** Every write leaves history, so that goes on growing in a full heap. It may take this much, and more while the objects leave room. */
     private static final int HISTORY_PERCENT = 10;
@@ -103,6 +106,10 @@ public final class Heap {
                 return Level.FULL;
             }
             return percentOf(dataBytes) >= WARN_PERCENT ? Level.NEARLY_FULL : Level.ROOMY;
+        }
+
+        public Level levelInARestore() {
+            return level() == Level.FULL && percentOf(dataBytes) < RESTORE_PERCENT ? Level.NEARLY_FULL : level();
         }
 
         /** Says what is wrong with a server whose heap is not roomy, and what to do. */

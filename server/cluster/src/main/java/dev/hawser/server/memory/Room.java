@@ -38,9 +38,9 @@ public record Room(
         return dataBytes + moreBytes < heapBytes / 100 * percent;
     }
 
-    /** Returns the size of the directory at which this heap would be full. */
-    public long roomForDirectory() {
-        return heapBytes / 100 * Heap.FULL_PERCENT - (dataBytes - directoryBytes);
+    /** Returns the size of the directory at which data would take that part of this heap. */
+    public long roomForDirectory(int percent) {
+        return heapBytes / 100 * percent - (dataBytes - directoryBytes);
     }
 
     public void write(ByteWriter out) {
