@@ -182,8 +182,8 @@ public final class Server {
                         clock,
                         catalog)
                 : null;
-        storeChanges = new StoreChanges(
-                control, courier, history == null ? layout -> false : history.handoverOfMerges()::holdsUpMerge);
+        storeChanges =
+                new StoreChanges(control, courier, history == null ? layout -> false : history.needForFormerHolders());
         host = self.store() ? openLogs(settings, world, soleGroups) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());

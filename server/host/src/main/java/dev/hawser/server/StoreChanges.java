@@ -23,14 +23,14 @@ final class StoreChanges {
 
     private final Control control;
     private final Courier courier;
-    private final Predicate<Layout> awaitsMergedHistory;
+    private final Predicate<Layout> awaitsHistory;
     private final SingleFlight submitting = new SingleFlight();
     private int version;
     private long microsInVersion;
     private @Nullable GroupPoll poll;
 
-    StoreChanges(Control control, Courier courier, Predicate<Layout> awaitsMergedHistory) {
-        this.awaitsMergedHistory = awaitsMergedHistory;
+    StoreChanges(Control control, Courier courier, Predicate<Layout> awaitsHistory) {
+        this.awaitsHistory = awaitsHistory;
         this.control = control;
         this.courier = courier;
     }
@@ -50,7 +50,10 @@ final class StoreChanges {
         if (leadsDirectory && layout.storeSet().isChanging()) {
             finishChange(layout.highestGroup());
         } else if (leadsDirectory) {
-            beginChange(layout);
+            beginChange(
+                    layout,
+                    directory.provenance().succession() != null
+                            && layout.storeSet().isFirst());
         }
     }
 
@@ -60,17 +63,23 @@ final class StoreChanges {
         }
     }
 
-    private void beginChange(Layout layout) {
+    private void beginChange(Layout layout, boolean isJustRecovered) {
         List<Integer> next = layout.nextStores(control.paths().liveness()::isUp);
+        if (version != 0 && next.equals(layout.storeSet().members())) {
+            return;
+        }
         // One group has members only for an order to grow, which is given the time that it may take.
         boolean awaitsGrowth =
                 next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
-        // Only its place in the set keeps a store from being removed, once its groups are retired.
-        boolean letsSourceGo = layout.storeSet().members().stream()
-                .anyMatch(store -> next.isEmpty()
-                        || (!next.contains(store) && control.paths().liveness().isUp(store)));
-        boolean waits = (letsSourceGo && awaitsMergedHistory.test(layout)) || awaitsGrowth;
-        if (version == 0 || (!next.equals(layout.storeSet().members()) && !waits && areAllLed(layout))) {
+        // Only its place in the set keeps a store from being removed, once its groups are retired or recovered
+        // elsewhere.
+        boolean letsSourceGo = isJustRecovered
+                || layout.storeSet().members().stream()
+                        .anyMatch(store -> next.isEmpty()
+                                || (!next.contains(store)
+                                        && control.paths().liveness().isUp(store)));
+        boolean waits = (letsSourceGo && awaitsHistory.test(layout)) || awaitsGrowth;
+        if (version == 0 || (!waits && areAllLed(layout))) {
             submit(new Command.ChangeStores(version, next));
         }
     }

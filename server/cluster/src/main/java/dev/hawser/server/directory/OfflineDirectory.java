@@ -216,6 +216,18 @@ public final class OfflineDirectory implements SealedLog.Player {
         }
         // A merge goes on from its first step, since a loss may have left a share in a group that had given it up.
         return layout.with(old.merges().in(old.merges().isUnderWay() ? Merges.Phase.MOVING_SHARES : Merges.Phase.NONE))
-                .with(StoreSet.first(old.groupCount() > 1 ? layout.wantedStores() : List.of()));
+                .with(StoreSet.first(firstStores(old, layout, stores)));
+    }
+
+    /** A store that has held a group may have its only older history. A place in the set keeps it in the cluster until that is handed over. */
+    private static List<Integer> firstStores(Layout old, Layout next, List<Integer> stores) {
+        Stream<Integer> replaced = old.dataGroups().stream()
+                .flatMap(group -> GroupEntry.without(
+                        old.group(group).holders(), next.group(group).holders())
+                        .stream());
+        List<Integer> sources = Stream.concat(replaced, old.storeSet().asked().stream())
+                .filter(stores::contains)
+                .toList();
+        return old.groupCount() > 1 || !sources.isEmpty() ? GroupEntry.union(next.wantedStores(), sources) : List.of();
     }
 }

@@ -29,6 +29,10 @@ public record StoreSet(int version, List<Integer> members, List<Integer> next, i
         return new StoreSet(1, members, members, 1, 0);
     }
 
+    public boolean isFirst() {
+        return version == 1;
+    }
+
     public boolean needsRounds() {
         return version == 0 || !next.isEmpty();
     }

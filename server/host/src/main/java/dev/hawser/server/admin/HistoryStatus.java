@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much history each store has, and how far behind each consumer is.
  *
- * @param merging whether the stores of groups that have been merged are still needed, as group 1's may lack their history
+ * @param merging whether the stores of groups that have been merged, or recovered elsewhere, are still needed, as group 1's may lack their history
  */
 public record HistoryStatus(List<Store> stores, List<HistoryReport.ConsumerLag> consumers, boolean merging) {
     /** The alert for a consumer has the same limit. */
@@ -47,7 +47,7 @@ public record HistoryStatus(List<Store> stores, List<HistoryReport.ConsumerLag> 
                             (one, other) -> one.retentionUsed() <= other.retentionUsed() ? one : other));
         });
         boolean merging = layout.groupCount() == 1
-                && layout.highestGroup() > 1
+                && (layout.highestGroup() > 1 || layout.storeSet().isFirst())
                 && !layout.storeSet().members().isEmpty();
         return new HistoryStatus(stores, List.copyOf(consumers.values()), merging);
     }

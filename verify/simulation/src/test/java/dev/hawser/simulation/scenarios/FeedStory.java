@@ -95,6 +95,12 @@ abstract class FeedStory {
     }
 
     void recover(List<SimulatedServer> survivors) {
+        installRecovery(survivors);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+    }
+
+    void installRecovery(List<SimulatedServer> survivors) {
         List<SimulatedServer> servers = story.cluster.servers();
         var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
         survivors.forEach(recovery::seal);
@@ -102,8 +108,6 @@ abstract class FeedStory {
                 .filter(server -> !survivors.contains(server))
                 .forEach(lost -> lost.swapDisk(new SimulatedDisk(new Dice(1))));
         recovery.install(Objects.requireNonNull(recovery.build()), servers);
-        story.cluster.servers().forEach(SimulatedServer::start);
-        story.cluster.awaitReady();
     }
 
     void restartWith(HistorySettings settings) {

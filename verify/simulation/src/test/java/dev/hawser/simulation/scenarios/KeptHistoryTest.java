@@ -62,6 +62,38 @@ class KeptHistoryTest extends FeedStory {
 
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "3, false", "3, true"})
+    void aRemovalAfterARecoveryWaitsForTheHistoryThatWasOnItsWay(int replicas, boolean merges) {
+        story = new Scenario(replicas, 2 * replicas, 2);
+        write(story.connect(), "share1", 150, 2_000);
+        List<Integer> former = holdersOf(2);
+        var before = new Operator(story);
+        Runnable fetch = holdUpFetching();
+        if (merges) {
+            before.order("merge", Order.forGroups(1));
+            before.awaitStatus(status -> status.merge() == null);
+        } else {
+            former.forEach(store -> before.order("remove", Order.forServer(store)));
+            story.passMillis(10_000);
+        }
+        installRecovery(story.cluster.servers());
+        story.cluster.servers().stream()
+                .filter(server -> !former.contains(server.id()))
+                .forEach(SimulatedServer::start);
+        story.passMillis(20_000);
+        former.forEach(store -> story.cluster.server(store).start());
+        story.passMillis(5_000);
+        var operator = new Operator(story);
+        former.forEach(store -> operator.order("remove", Order.forServer(store)));
+        story.passMillis(30_000);
+
+        assertThat(former).allMatch(store -> isMember(operator.status(), store));
+        fetch.run();
+        awaitRemoval(operator, former);
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(150);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "1, true", "3, false", "3, true"})
     void aFullStoreDropsItsOldestHistoryForAnotherGroupsNewest(int replicas, boolean merges) {
         story = new Scenario(replicas, 2 * replicas, 2);
         restartWith(new HistorySettings(Micros.ofSeconds(3_600), 400_000));

@@ -44,13 +44,30 @@ public final class Handover {
     }
 
     /** Tells whether the stores that held the retired groups are still needed. */
-    public boolean holdsUpMerge(Layout layout) {
+    boolean holdsUpMerge(Layout layout) {
         if (poll.awaitsUpgrade() || retiredGroups(layout).findAny().isEmpty()) {
             return false;
         }
         begin(layout);
         return retiredGroups(layout)
                 .anyMatch(group -> !isHandedOver(group, layout) || mayBeOnSilentStores(group, layout));
+    }
+
+    /** Tells whether a recovered cluster still needs the group's former holders. One that has yet to start counts until it is to be removed. */
+    boolean holdsUpRecovery(Layout layout) {
+        boolean isUnderWay = holdsUpMove(layout);
+        Map<Integer, Holdings> answers = poll.currentSince(sinceMicros);
+        boolean isAnyAbsent = layout.members().stream()
+                .filter(store -> store.standing() != ServerEntry.Standing.LEAVING)
+                .map(ServerEntry::id)
+                .filter(layout.storeSet().members()::contains)
+                .anyMatch(store ->
+                        !answers.containsKey(store) && !layout.wantedStores().contains(store));
+        return isUnderWay
+                || (isAnyAbsent
+                        && layout.storeSet().isFirst()
+                        && answers.values().stream()
+                                .anyMatch(answer -> !answer.of(keeper).wanted().isEmpty()));
     }
 
     private void begin(Layout layout) {

@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -202,9 +203,20 @@ public final class HistoryService {
         return unexamined.isEmpty() && !report.fetching();
     }
 
-    /** Returns what tells whether the retired groups' history has reached the stores of the group that took them over. */
-    public Handover handoverOfMerges() {
-        return new Handover(Merges.SURVIVOR, poll, loop, paths);
+    /** Returns what tells whether stores that hold no replica of a group are still needed for its history, after a merge or a recovery. */
+    public Predicate<Layout> needForFormerHolders() {
+        Map<Integer, Handover> byGroup = new TreeMap<>();
+        IntFunction<Handover> handoverOf =
+                group -> byGroup.computeIfAbsent(group, keeper -> new Handover(keeper, poll, loop, paths));
+        return layout -> {
+            boolean mayBeRecovering = !catalog.lineage().leaps().isEmpty() && !poll.awaitsUpgrade();
+            boolean areNeeded = handoverOf.apply(Merges.SURVIVOR).holdsUpMerge(layout);
+            // Each must be asked at each tick, or it begins its wait again.
+            for (int group : layout.dataGroups()) {
+                areNeeded |= mayBeRecovering && handoverOf.apply(group).holdsUpRecovery(layout);
+            }
+            return areNeeded;
+        };
     }
 
     /** Returns the history of a replica that is starting. It is used on that replica's loop. */
