@@ -301,6 +301,7 @@ class BulkCopiesTest {
             Files.writeString(lines, """
                     {"share":"yard","collection":"slots","key":"a","value":{"$ref":{"share":"stays","collection":"ships","key":"s"}}}
                     {"share":"yard","collection":"slots","key":"b","value":{"$ref":{"share":"goes","collection":"ships","key":"s"}}}
+                    {"share":"yard","collection":"slots","key":"c","value":{"$ref":{"share":"gone","collection":"ships","key":"s"}}}
                     """);
             hawser("import", "-c", first.addresses(), lines).succeeded();
             hawser("backup", "-c", first.addresses(), backup).succeeded();
@@ -309,6 +310,7 @@ class BulkCopiesTest {
             hawser("restore", "-c", successor.addresses(), backup).succeeded();
             successor.connect().delete("goes");
             successor.connect().create("goes");
+            successor.connect().delete("gone");
 
             hawser(
                             "restore",
@@ -327,7 +329,8 @@ class BulkCopiesTest {
                             .succeeded()
                             .lines())
                     .map(line -> line.contains("deleted"))
-                    .containsExactly(false, true);
+                    .containsExactly(false, true, true);
+            assertThat(successor.connect().list("gone")).isEmpty();
         }
     }
 

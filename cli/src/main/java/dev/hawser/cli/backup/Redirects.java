@@ -8,17 +8,16 @@ import dev.hawser.client.backup.Spool;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.values.Reference;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where the references of restored shares lead. */
 final class Redirects {
-    private final Map<ShareIdentity, String> newNames = new HashMap<>();
+    private final Map<ShareIdentity, String> newNames = new LinkedHashMap<>();
     private final Map<ShareIdentity, Long> dead;
     private final Generations generations;
 
@@ -52,13 +51,13 @@ final class Redirects {
         if (!outside.isEmpty() && rule == null) {
             throw OutsideReferences.undecided(outside.get(0));
         }
-        Stream<String> asked = rule == OutsideReferences.DEAD
-                ? Stream.empty()
-                : outside.stream().map(ShareIdentity::name);
-        generations = new Generations(
-                hawser, Stream.concat(targets.values().stream(), asked).toList());
+        var here = new Generations(
+                hawser,
+                rule == OutsideReferences.INHERITED
+                        ? outside.stream().map(ShareIdentity::name).toList()
+                        : List.of());
         for (ShareIdentity share : outside) {
-            if (rule != null && rule.keepsAlive(share, generations)) {
+            if (rule != null && rule.keepsAlive(share, here)) {
                 newNames.put(share, share.name());
             }
         }
@@ -66,6 +65,7 @@ final class Redirects {
             throw new IllegalArgumentException(
                     "--as gives a share the name of another that the restored ones refer to. Choose another name.");
         }
+        generations = new Generations(hawser, newNames.values());
         foreign.removeAll(newNames.keySet());
         dead = DeadGenerations.of(foreign);
     }
