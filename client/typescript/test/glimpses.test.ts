@@ -73,6 +73,21 @@ test('a sample is taken from behind a key in doubt', async () => {
   expect(glimpses.of(need)).toMatchObject([{ key: next.key }]);
 });
 
+test('or from before the doubt, if the map has no other key', async () => {
+  const [doubtful, objects] = [putSlot('A', 'red'), new Writer()];
+  writeWrite(objects, doubtful);
+  const fetch = async ({ selection }: Need, _time: number, latest: boolean) => ({
+    range: selection.from < doubtful.key ? { ...selection, to: doubtful.key } : selection,
+    objects: selection.from === doubtful.key && !latest ? objects.finish() : new Uint8Array(),
+  });
+  const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
+  const [glimpses, need] = [new Glimpses(), { share: new ShareIdentity('yard', 0, true), selection }];
+
+  await glimpses.fetch({ fetch } as unknown as Fetcher, [need], Infinity);
+
+  expect(glimpses.of(need)).toMatchObject([{ key: doubtful.key }]);
+});
+
 test('later writes of a key do not overtake a put that waits for its glimpse', async () => {
   await (await cluster.connect()).create('glimpses/order');
   const [page, stranger] = [await cluster.connect(), await cluster.connect()];

@@ -16,7 +16,7 @@ const WEIGHT_OF_A_RANGE = 8;
 const TRIES_FOR_A_SAMPLE = 4;
 
 /** Gives all the entries of the selection that come before `end`. */
-type Look = (need: Need) => Promise<{ entries: Entry[]; end: Key }>;
+type Look = (need: Need, latest?: boolean) => Promise<{ entries: Entry[]; end: Key }>;
 
 const keyOf = ({ selection }: Need): Key => selection.from;
 const isSample = ({ selection }: Need): boolean => selection.to !== successor(selection.from);
@@ -45,7 +45,7 @@ export class Glimpses {
    * for the range of each batch instead.
    */
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
-    const look: Look = (need) => lookAt(fetcher, need, untilMs);
+    const look: Look = (need, latest = true) => lookAt(fetcher, need, latest, untilMs);
     const { mayNameKeys } = fetcher;
     const batchesOf = (sorted: Need[], reach: number) => split(sorted, mayNameKeys ? reach : 1);
     const unsent = [
@@ -83,9 +83,9 @@ export class Glimpses {
   }
 }
 
-async function lookAt(fetcher: Fetcher, need: Need, untilMs: number): ReturnType<Look> {
+async function lookAt(fetcher: Fetcher, need: Need, latest: boolean, untilMs: number): ReturnType<Look> {
   try {
-    const { objects, range } = await fetcher.fetch(need, 0, true, untilMs - performance.now());
+    const { objects, range } = await fetcher.fetch(need, 0, latest, untilMs - performance.now());
     return { entries: new Reader(objects).all(readChange).filter((change) => change.kind === 'put'), end: range.to };
   } catch (failure) {
     if (isOutage(failure)) throw failure;
@@ -93,14 +93,16 @@ async function lookAt(fetcher: Fetcher, need: Need, untilMs: number): ReturnType
   }
 }
 
-/** An answer that ends early and empty has stopped at a key in doubt. Any other entry serves as well. */
+/** An answer that ends early and empty has stopped at a key in doubt. Any other entry serves as well, or else what was there before the doubt. */
 async function sampleFor({ share, selection }: Need, look: Look): Promise<Entry[]> {
+  let firstDoubt: Key | undefined;
   for (let tries = 0, { from } = selection; tries < TRIES_FOR_A_SAMPLE && from < selection.to; tries++) {
     const { entries, end } = await look({ share, selection: { ...selection, from } });
     if (entries.length > 0) return entries;
+    if (end < selection.to) firstDoubt ??= end;
     from = successor(end);
   }
-  return [];
+  return firstDoubt ? (await look({ share, selection: { ...selection, from: firstDoubt } }, false)).entries : [];
 }
 
 /** Sorts the needs of single keys. */
