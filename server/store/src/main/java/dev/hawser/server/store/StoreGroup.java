@@ -13,6 +13,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
@@ -236,13 +237,16 @@ public final class StoreGroup {
         context.courier().close(Mailbox.Kind.GROUP, context.group());
     }
 
-    /** That takes a gateway, and that all groups commit. The directory's leader does not announce itself, but a replica is fit to lead only while it has one. */
+    /** That takes a gateway, a time round, and that all groups commit. The directory's leader does not announce itself, but a replica is fit to lead only while it has one. */
     private boolean canIdsBeResolved() {
         Paths paths = context.paths();
+        StoreSet stores = context.roster().storeSet();
         return IntStream.rangeClosed(1, context.roster().highestGroup())
                         .allMatch(group -> paths.leaders().group(group).isCommitting())
                 && context.roster().servers().stream()
                         .anyMatch(server -> paths.liveness().isFitToLead(server, 0))
+                && (!stores.needsRounds()
+                        || stores.hasMajority(store -> paths.liveness().isUp(store) || paths.hasWayRoundTo(store)))
                 && paths.liveness().isAnyGatewayServing();
     }
 

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +60,33 @@ class OutcomesInAnOutageTest {
         site.passMillis(46_000);
 
         assertThat(site.await(asker.hawser().resolveAsync(id))).isInstanceOf(Resolution.NothingWritten.class);
+    }
+
+    /** Each group has kept its majority, but no answer is given without one of all stores. */
+    @Test
+    void anIdResolvesOnceMostStoresAreBack() {
+        var site = new Scenario(Shapes.of(
+                Shape.plain(3, 4, 2), 2, 500, Shapes.forgettingAfter(Micros.ofSeconds(20), Micros.ofSeconds(20))));
+        SimulatedClient asker = site.connect("share0");
+        List<SimulatedServer> inOneGroup = site.cluster.stores().stream()
+                .filter(store -> !site.cluster.status().groups().stream()
+                        .filter(group -> group.group() > 0)
+                        .allMatch(
+                                group -> group.replicas().stream().anyMatch(replica -> replica.server() == store.id())))
+                .toList();
+        assertThat(inOneGroup).hasSize(2);
+        TransactionId id = asker.hawser().newTransactionId();
+        site.await(asker.hawser()
+                .runAsync(
+                        TransactionOptions.DEFAULT.withId(id),
+                        tx -> asker.share("share0").counter("moves").add(tx, 1)));
+
+        inOneGroup.forEach(SimulatedServer::kill);
+        site.passMillis(40_000);
+        inOneGroup.forEach(SimulatedServer::start);
+        site.passMillis(8_000);
+
+        assertThat(site.await(asker.hawser().resolveAsync(id))).isInstanceOf(Resolution.Committed.class);
     }
 
     @Test
