@@ -13,3 +13,5 @@ Reports: a tester. Harm: lost data. State: fixed.
 **Cost.** A timeout on a stage no longer bounds the work that follows a commit. That work needs a timeout of its own.
 
 **Test.** `LeavingACallTest.aStageThatWaitsForItsThreadGetsTheCommitWheneverItsCallerTriesToLeave`.
+
+**Review.** The tester of the clients saw that `minimalCompletionStage` still gave a future which could be ended without stopping the call. It now gives a stage like the others, and is one more of the test's ways to leave.

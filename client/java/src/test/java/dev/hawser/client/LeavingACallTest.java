@@ -29,6 +29,7 @@ class LeavingACallTest extends ClientStory {
                 call -> call.complete(null),
                 call -> call.completeAsync(() -> null, Runnable::run),
                 call -> call.obtrudeException(new TimeoutException()),
+                call -> call.minimalCompletionStage().toCompletableFuture().cancel(true),
                 call -> call.thenApply(outcome -> outcome).thenRun(() -> {}).cancel(true));
     }
 

@@ -182,7 +182,10 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
     private static Shape ofRecord(Class<?> type) throws ReflectiveOperationException {
         MethodHandles.Lookup lookup = lookupFor(type);
         List<Property> properties = new ArrayList<>();
-        List<Class<?>> parameters = new ArrayList<>();
+        Class<?>[] parameters = Stream.of(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new);
+        Annotation[][] onParameters = type.getDeclaredConstructor(parameters).getParameterAnnotations();
         for (RecordComponent component : type.getRecordComponents()) {
             MethodHandle accessor = lookup.unreflect(component.getAccessor()).asType(MethodType.genericMethodType(1));
             properties.add(new Property(
@@ -191,9 +194,11 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
                     accessor,
                     isNullable(component),
                     false,
-                    List.of(component.getAnnotations()),
+                    Stream.of(component.getAnnotations(), onParameters[properties.size()])
+                            .flatMap(Stream::of)
+                            .distinct()
+                            .toList(),
                     false));
-            parameters.add(component.getType());
         }
         return new Shape(
                 type,

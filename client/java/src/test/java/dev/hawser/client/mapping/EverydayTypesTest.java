@@ -108,6 +108,19 @@ class EverydayTypesTest {
     }
 
     @Test
+    void aStoredNameCountsOnTheParameterOfARecordsConstructorToo() {
+        record Before(int weightKg) {}
+        record After(int grossKg) {
+            After(@StoredAs("weightKg") int grossKg) {
+                this.grossKg = Math.max(0, grossKg);
+            }
+        }
+
+        assertThat(ObjectMapper.of(After.class).get(shareWith(new Before(21_000)), KEY))
+                .isEqualTo(new After(21_000));
+    }
+
+    @Test
     void aRenamedFieldIsReadGuardedAndComputedUnderItsStoredName() {
         record Before(String number, int weightKg) {}
         record After(String number, @StoredAs("weightKg") int grossKg) {}
