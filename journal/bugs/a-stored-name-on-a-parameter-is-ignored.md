@@ -4,7 +4,7 @@ Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of the clients, by reading.
 
-**How it showed.** It compiles there, since Kotlin needs that, and the renamed field read as zero.
+**How it showed.** It compiles there, since Kotlin needs that, but the field was sought under its new name. So it read as missing, or the record as another type.
 
 **Cause.** For a Java record, only the annotations of its components were read.
 
