@@ -5,7 +5,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 
 | Bug | Reports | Harm | State |
 |---|---|---|---|
-| [A blind TypeScript write can undo a change of a field's type that it has not seen yet](a-blind-typescript-write-races-a-change-of-type.md) | 51 | lost data | open |
+| [A blind TypeScript write undid a change of a field's type that it had not seen yet](a-blind-typescript-write-races-a-change-of-type.md) | 51 | lost data | fixed |
 | [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
 | [A checkpoint cuts the log although the history's sync has failed](a-checkpoint-passes-a-failed-sync-of-the-history.md) | the simulation | lost data | fixed |
 | [A fetched checkpoint replaces the last log that has some commits](a-checkpoint-replaces-an-unrecorded-log.md) | K1 | lost data | fixed |
@@ -14,9 +14,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A constructor that rebuilds a nested record strips its unknown fields](a-constructor-changes-a-nested-identity.md) | none | lost data | fixed |
 | [A consumer skips new commits after all volumes were rolled back](a-consumer-skips-commits-after-a-rollback.md) | a review | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
+| [A doubt on a map's only entry turned off TypeScript's check of types](a-doubt-turns-off-typescripts-check-of-types.md) | a tester | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
 | [History that a failed sync left only in the cache counts as saved](a-failed-sync-leaves-history-in-the-cache.md) | the simulation | lost data | fixed |
-| [One flipped bit cuts a continuous backup short](a-flipped-bit-shortens-a-continuous-backup.md) | none | lost data | partly fixed |
+| [One flipped bit cuts a continuous backup short](a-flipped-bit-shortens-a-continuous-backup.md) | none | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
 | [A force of the directory is forgotten if all its replicas restart](a-force-is-forgotten-in-a-restart.md) | none | lost data | fixed |
@@ -36,18 +37,20 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
 | [A share with a long name makes its backup impossible to restore](a-long-name-spoils-the-restore.md) | none | lost data | fixed |
 | [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
-| [A record that is moved in two transactions loses its unknown fields](a-move-in-two-transactions-loses-unknown-fields.md) | K7 | lost data | open |
+| [A record that is moved in two transactions loses its unknown fields](a-move-in-two-transactions-loses-unknown-fields.md) | K7 | lost data | partly fixed |
 | [A live holder loses its lease if the directory goes down while its share moves](a-move-without-the-directory-ends-a-lease.md) | none | lost data | fixed |
 | [`hawser delete` deletes other shares if the name starts with an @](a-name-with-an-at-deletes-other-shares.md) | none | lost data | fixed |
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
-| [A paused store makes full disks drop unread history](a-paused-store-makes-full-disks-drop-unread-history.md) | none | lost data | open |
+| [A paused store makes full disks drop unread history](a-paused-store-makes-full-disks-drop-unread-history.md) | none | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
-| [A blind write of a `float` rounds a large whole `double` that it has not seen yet](a-racing-float-rounds-a-large-whole-double.md) | none | lost data | open |
+| [A put of the value that a leased entry has is deleted with the lease](a-put-of-the-same-value-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
+| [A blind write of a `float` rounded a large whole `double` that it had not seen yet](a-racing-float-rounds-a-large-whole-double.md) | none | lost data | fixed |
 | [Without a shape, TypeScript can lose the fields of a rebuilt object whose place another takes](a-rebuilt-box-gives-way-in-typescript.md) | none | lost data | fixed |
 | [A rebuilt element or an updated nested field loses unknown fields, in TypeScript](a-rebuilt-element-loses-fields-in-typescript.md) | K26 | lost data | fixed |
 | [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
 | [A recovery drops the history](a-recovery-drops-the-history.md) | a review | lost data | fixed |
+| [After a recovery, `remove` does not wait for the history](a-recovery-during-a-remove-loses-history.md) | none | lost data | fixed |
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
@@ -82,7 +85,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`hawser changes` skips what it wrote into a pipe whose reader died](changes-skips-what-a-pipe-took.md) | K14 | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
 | [A deposed leader ends a move, and a server that still votes is removed](deposed-leader-ends-a-move.md) | H3 | lost data | fixed |
-| [Disks that fill in turn drop unread history](disks-that-fill-in-turn-drop-unread-history.md) | none | lost data | open |
+| [Disks that fill in turn drop unread history](disks-that-fill-in-turn-drop-unread-history.md) | none | lost data | fixed |
 | [An error at the end of a frame leaves a hole in the copy](error-in-a-frame-leaves-a-hole.md) | C2 | lost data | fixed |
 | [A `YearMonth` after the year 9999 is stored, and can never be read](far-month-cannot-be-read.md) | C18 | lost data | fixed |
 | [What TypeScript reads through a reference escapes the check of copies](follow-escapes-the-check-of-copies.md) | none | lost data | fixed |
@@ -140,11 +143,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
 | [A map object that had been used once never checked its type of key again](a-kept-map-skips-the-check-of-its-key-type.md) | a tester | wrong answer | fixed |
 | [A key with a line break forges lines in `hawser watch` and `hawser get`](a-key-forges-lines-in-watch-and-get.md) | none | wrong answer | fixed |
+| [Without `kotlin-reflect`, a Kotlin record lost its annotations and defaults](a-kotlin-record-without-reflect-ignores-its-annotations.md) | a tester | wrong answer | fixed |
 | [One late commit makes a restore accept a moment that the backup has not reached](a-late-commit-makes-a-restore-accept-an-unreached-moment.md) | none | wrong answer | fixed |
 | [Leases, references and a watcher's changes skipped the check of the key's type](a-lease-or-ref-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
 | [A Java local index on a `byte[]` found nothing](a-local-index-on-bytes-finds-nothing.md) | a tester | wrong answer | fixed |
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
+| [After a recovery with a loss, the feed skips a deleted share's commits](a-lossy-recovery-hides-a-deleted-shares-commits.md) | a-lossy-recovery-hides-a-deleted-shares-commits | wrong answer | fixed |
 | [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
@@ -159,26 +164,27 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
-| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | partly fixed |
+| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
-| [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | none | wrong answer | not reproduced |
+| [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | none | wrong answer | fixed |
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
-| [A continuous backup misses a rollback between its base and its first log](a-rollback-before-the-first-log-goes-unnoticed.md) | none | wrong answer | not reproduced |
+| [A continuous backup misses a rollback between its base and its first log](a-rollback-before-the-first-log-goes-unnoticed.md) | none | wrong answer | fixed |
 | [A second `onlyIf` on a field dropped the first](a-second-guard-on-a-field-drops-the-first.md) | a tester | wrong answer | fixed |
 | [A second open gives a stale copy, in Java](a-second-open-is-stale-in-java.md) | none | wrong answer | fixed |
 | [A second open returns a stale copy, in TypeScript](a-second-open-is-stale-in-typescript.md) | T11 | wrong answer | fixed |
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
-| [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | open |
-| [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | partly fixed |
+| [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
+| [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
+| [`@StoredAs` on a parameter of a record's constructor is ignored](a-stored-name-on-a-parameter-is-ignored.md) | a tester | wrong answer | fixed |
 | [A TypeScript decimal differs from the same decimal of Java or HTTP](a-typescript-decimal-differs-from-its-equal.md) | 51 | wrong answer | fixed |
 | [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
@@ -194,16 +200,17 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An entry that comes out of doubt has no `before()`](an-entry-out-of-doubt-has-no-before.md) | K17 | wrong answer | no bug |
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An export marks a reference as deleted that was live at its moment](an-export-marks-a-live-reference-as-deleted.md) | none | wrong answer | fixed |
+| [An HTTP page is of two moments if its first entry is in doubt](an-http-page-is-of-two-moments-beside-a-doubt.md) | a tester | wrong answer | fixed |
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
-| [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | partly fixed |
+| [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | fixed |
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
 | [An import gives a lease back to a holder that was fenced](an-import-revives-an-ended-lease.md) | none | wrong answer | fixed |
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
-| [A client of 0.4.0 misreads a doubt over very many shares](an-old-client-misreads-a-wide-doubt.md) | none | wrong answer | not reproduced |
+| [A client of 0.4.0 misreads a doubt over very many shares](an-old-client-misreads-a-wide-doubt.md) | none | wrong answer | fixed |
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
@@ -213,7 +220,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
 | [`find` answers from a dropped index, so it misses entries and a duplicate commits](find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
-| [`find` misses an entry whose indexed field has a sealed type](find-misses-a-value-of-a-sealed-type.md) | 51 | wrong answer | partly fixed |
+| [`find` missed an entry whose indexed field has a sealed type](find-misses-a-value-of-a-sealed-type.md) | 51 | wrong answer | fixed |
 | [A force strikes a healthy group if one path is broken](force-strikes-a-led-group.md) | B4 | wrong answer | fixed |
 | [The client's gauges stay on a closed connection](gauges-stay-on-a-closed-connection.md) | none | wrong answer | fixed |
 | [`hawser get` exits with 0 after a full disk has cut its output short](get-hides-a-full-disk.md) | none | wrong answer | fixed |
@@ -221,14 +228,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`history` finds nothing for a UUID key in capitals](history-misses-a-uuid-key-in-capitals.md) | 51 | wrong answer | fixed |
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
-| [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | partly fixed |
+| [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
 | [One doubt freezes or empties the map of the console](one-doubt-freezes-the-console.md) | T2 | wrong answer | fixed |
-| [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since | wrong answer | open |
+| [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since | wrong answer | fixed |
 | [An open after one that timed out lacks a confirmed commit](open-takes-an-earlier-answer.md) | S9 | wrong answer | fixed |
 | [Other groups serve on after a rollback has been noticed](other-groups-serve-on-after-a-rollback.md) | K9 | wrong answer | fixed |
-| [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | partly fixed |
+| [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | fixed |
 | [After going back to an older backup, resolving an id of the replaced cluster throws](resolving-after-going-back-two-restores.md) | none | wrong answer | fixed |
 | [A cluster that awaits its restore says that a commit wrote nothing](resolving-before-the-restore.md) | S7 | wrong answer | fixed |
 | [After a restore, resolve throws for the ids that were pending](resolving-late-ids-after-a-restore.md) | V7 | wrong answer | fixed |
@@ -243,7 +250,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The wire format took a refusal for final, though an earlier copy may have committed](the-wire-format-misleads-about-a-refusal.md) | none | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
-| [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | partly fixed |
+| [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
@@ -279,7 +286,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Connections that were closed to make room keep their half-sent messages for a while](a-closed-connection-keeps-half-a-message.md) | none | crash | fixed |
 | [One large commit crashes a gateway whose clients have opened ranges](a-commit-to-open-ranges-crashes-the-gateway.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
-| [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | open |
+| [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |
 | [A store takes a force from its own replica, though its other groups do not fit](a-store-takes-a-force-from-its-own-replica.md) | none | crash | fixed |
@@ -372,6 +379,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
+| [`backup --follow` waits in silence on a cluster without history](a-continuous-backup-waits-for-a-history-that-is-off.md) | none | broken promise | fixed |
+| [Restores and imports leave out leased entries](a-copy-lacks-leased-entries.md) | none | broken promise | fixed |
 | [A cut-off page loses its copy when one view replaces another of the same share](a-cut-off-page-loses-its-copy-on-a-change-of-view.md) | 51 | broken promise | fixed |
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
@@ -384,6 +393,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a rolling restart of a full cluster, every `find` fails](a-full-cluster-loses-find-at-a-restart.md) | none | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
+| [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [A page's later write overtook its put](a-later-typescript-write-overtakes-a-put.md) | a tester | broken promise | fixed |
@@ -405,7 +415,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
-| [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | open |
+| [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
 | [A recovery forgets a drain](a-recovery-forgets-a-drain.md) | none | broken promise | fixed |
 | [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | partly fixed |
@@ -414,7 +424,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A read of an unopened share gave up at the connection's deadline](a-remote-read-ignores-a-longer-deadline.md) | a tester | broken promise | fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | fixed |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
-| [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | partly fixed |
+| [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
@@ -428,6 +438,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
+| [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
 | [A deletion that waits stops every `find` on a healthy group's index](a-waiting-delete-stops-every-find.md) | none | broken promise | fixed |
 | [A TypeScript watcher hears of a closed share, just after another was deleted](a-watcher-hears-of-a-closed-share.md) | none | broken promise | fixed |
@@ -435,17 +446,22 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
 | [A lease's acquire throws in a share that is not open](acquire-does-not-wait-in-an-unopened-share.md) | none | broken promise | fixed |
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | K32 | broken promise | open |
+| [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | fixed |
+| [A TypeScript call that waits for a lost group holds up calls on healthy shares](an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md) | a tester | broken promise | fixed |
 | [An emptied server joins a recovered cluster](an-emptied-server-joins-a-recovered-cluster.md) | K10 | broken promise | fixed |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
+| [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
+| [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
-| [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | open |
+| [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
+| [Closing a busy connection leaves its leases](closing-a-busy-connection-leaves-its-leases.md) | a tester | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
@@ -455,6 +471,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
 | [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | open |
+| [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
@@ -472,6 +489,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Ordinary tables that 0.4.0 imported are refused without options](ordinary-tables-now-need-options.md) | none | broken promise | partly fixed |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
 | [Outcomes expire while a hung disk keeps a group down](outcomes-expire-while-a-disk-hangs.md) | none | broken promise | fixed |
+| [Outcomes expire while half of the stores are away](outcomes-expire-while-half-of-the-stores-are-away.md) | a tester | broken promise | fixed |
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | open |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
@@ -482,6 +500,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Repeats swamp a narrow path that goes through a third server](repeats-swamp-a-relayed-path.md) | none | broken promise | fixed |
 | [`resolve` says unknown while the directory is down](resolve-needs-the-directory.md) | K31 | broken promise | partly fixed |
 | [`returning` let a number replace a decimal](returning-lets-a-number-replace-a-decimal.md) | a tester | broken promise | fixed |
+| [Scattered blind puts, and puts over hidden digits, took too many round trips](scattered-blind-puts-miss-their-deadline.md) | none | broken promise | fixed |
 | [Writers who have been served pass those who still wait](served-writers-pass-those-who-wait.md) | none | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |

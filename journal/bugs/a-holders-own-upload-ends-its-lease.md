@@ -13,3 +13,5 @@ Reports: a tester. Harm: broken promise. State: fixed.
 **Cost.** A gateway keeps about 100 bytes for each open lease, within its identity's budget. A holder that freezes keeps its lease until its socket's buffer has drained.
 
 **Test.** `SlowLinkLimitsTest.anUploadEndsNoLeaseOfItsProcessButItsDeathDoes` failed before the fix.
+
+**Review.** The tester of this fix broke the link during the upload. The next session sent the attempt again before it spoke of the lease, which then ended. Both clients now speak of their leases first, and the test has that case.

@@ -7,3 +7,5 @@
 | `write-paths.test.ts` | The stocked job has another vessel than the stocked call | One connection plays many cases. One polled the job, and another built an object with its vessel, which is now refused as [a copy of an earlier read](../bugs/a-typescript-copy-lacks-unknown-fields.md) |
 | `old-programs.test.ts` | It also duplicates records that were read before the transaction | That is stricter |
 | `UnknownFieldsTest.aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` | A refusal must name `hazmat`, and not `hazard` | That is the field's name, so the test would have failed even after a fix |
+
+The stand-in for a connection in the console's `banner.test.ts` also gives its snapshot to live queries, whose age `useSnapshotAge` now reports. Its demands are the same.

@@ -214,10 +214,11 @@ export class Engine implements ConnectionListener, ShortcutListener {
     }
     this.openings.narrowings.onWelcome();
     this.#outages.onWelcome();
+    // The gateway can speak for a lease during an upload only if it has heard of it before.
+    this.leases.onWelcome();
     this.requests.onWelcome();
     this.openings.advance();
     this.calls.onWelcome();
-    this.leases.onWelcome();
     this.#endConnecting?.();
   }
 

@@ -4,8 +4,11 @@ import { renderToStaticMarkup } from 'react-dom/server';
 import { expect, test } from 'vitest';
 import { Connection, CutOffBanner } from '../src/Header';
 
+const showing = (snapshot: object) =>
+  ({ snapshot: () => snapshot, queries: { latest: () => snapshot } }) as unknown as Hawser;
+
 function bannerWithoutTheRail(state: ConnectionState): string {
-  const hawser = { snapshot: () => ({ unavailableShares: ['port/rail'], ageMs: 3600 }) } as unknown as Hawser;
+  const hawser = showing({ unavailableShares: ['port/rail'], ageMs: 3600 });
   return renderToStaticMarkup(createElement(CutOffBanner, { hawser, state }));
 }
 
@@ -23,7 +26,7 @@ test.each([
   [200, 'Live'],
   [24_000, 'Catching up'],
 ])('a connected page whose snapshot is %i ms old says %s', (ageMs, word) => {
-  const hawser = { snapshot: () => ({ ageMs }) } as unknown as Hawser;
+  const hawser = showing({ ageMs });
 
   expect(renderToStaticMarkup(createElement(Connection, { hawser, state: 'connected' }))).toContain(word);
 });

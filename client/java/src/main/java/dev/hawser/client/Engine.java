@@ -186,11 +186,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         ids.onLoggedTime(welcome.time());
         ids.onWelcome(welcome.owner(), loop.random(), Moment.now(loop));
         views.onWelcome();
+        // The gateway can speak for a lease during an upload only if it has heard of it before.
+        leases.onWelcome();
         requests.onWelcome();
         openings.onWelcome();
         outages.onWelcome();
         calls.onWelcome();
-        leases.onWelcome();
         connected.complete(null);
     }
 
