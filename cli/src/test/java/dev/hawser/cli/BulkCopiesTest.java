@@ -83,6 +83,19 @@ class BulkCopiesTest {
     }
 
     @Test
+    void anEqualValueUnderALeaseCountsAsAnother() throws Exception {
+        acquire(hawser.create("equal").map("cranes", String.class), "Ann");
+        Files.writeString(lines, """
+                {"share":"equal","collection":"cranes","key":"c1","value":"Ann"}
+                """);
+
+        assertThat(run("import", lines).failed()).contains("--overwrite");
+        run("import", lines, "--overwrite").succeeded();
+
+        assertThat(run("export", "equal").succeeded()).contains("Ann").doesNotContain("$leases");
+    }
+
+    @Test
     void noImportOrRestoreGivesALeaseBack() throws Exception {
         SharedMap<String, String> cranes = hawser.create("fenced").map("cranes", String.class);
         Lease<String> former = acquire(cranes, "Ann");

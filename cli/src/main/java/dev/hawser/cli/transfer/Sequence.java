@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -83,7 +86,18 @@ final class Sequence implements Step {
         var loaded = new KeyRange(collection.range().from(), last.successor());
         return held.firstIn(loaded) != null
                 && held.get(last) == null
-                && Item.objectsIn(held, loaded).allMatch(item -> Item.has(wanted, item));
+                && Item.objectsIn(held, loaded).allMatch(item -> Item.has(wanted, item))
+                && !hasMissingValueAppended(held, last);
+    }
+
+    /** An export of a queue that was once imported begins with those items too, and goes on with the appended ones. */
+    private boolean hasMissingValueAppended(Pages held, Key last) {
+        Set<ByteBuffer> appended = Item.objectsIn(
+                        held, new KeyRange(last.successor(), collection.range().to()))
+                .map(item -> ByteBuffer.wrap(item.object()))
+                .collect(Collectors.toSet());
+        return Item.objectsIn(wanted, collection.range())
+                .anyMatch(item -> held.get(item.key()) == null && appended.contains(ByteBuffer.wrap(item.object())));
     }
 
     /** Compares what applications see, to which a list's positions and a queue's keys do not belong. */

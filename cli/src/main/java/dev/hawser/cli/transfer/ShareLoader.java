@@ -17,6 +17,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.kernel.values.Reference;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -192,11 +193,17 @@ public final class ShareLoader {
     private void planEntries(String share, KeyRange range, Pages wanted, Pages held, Consumer<Step> sink) {
         Consumer<Pages> keyTypeCheck = keyTypeCheck(share, CollectionKey.owning(range.from()), wanted);
         keyTypeCheck.accept(held);
+        boolean hasLeases = held.firstIn(LeaseNote.KEYS) != null;
         List<Change.Put> puts = new ArrayList<>();
         long bytes = 0;
         for (PageCursor cursor = wanted.scan(range); cursor.next(); ) {
             var put = new Change.Put(cursor.key(), cursor.value());
-            if (conflicts.isToWrite(share, put, held.get(put.key()))) {
+            // An equal value under a lease is not the same, as it goes when that ends.
+            Key note = hasLeases ? LeaseNote.keyFor(put.key()) : null;
+            boolean isLeased = note != null && held.get(note) != null && held.get(put.key()) != null;
+            if (isLeased
+                    ? conflicts.mayOverwrite(share, put.key())
+                    : conflicts.isToWrite(share, put, held.get(put.key()))) {
                 puts.add(put);
                 bytes += Entries.bytesOf(put);
             }

@@ -107,6 +107,19 @@ class ShareLoaderTest {
         assertThat(queued(share)).isEqualTo(upTo(MANY + 1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFUSE,5", "KEEP,5", "OVERWRITE,4"})
+    void aFileThatHasTheAppendedJobsDoublesNone(OnConflict onConflict, int left) throws IOException {
+        Share share = newShare();
+        load(share, 2, onConflict, number -> true);
+        commit(tx -> IntStream.range(2, 5).forEach(n -> jobs(share).append(tx, new Item(n, PADDING))));
+
+        Throwable refusal = catchThrowable(() -> load(share, 4, onConflict, number -> true));
+
+        assertThat(queued(share)).isEqualTo(upTo(left));
+        assertThat(refusal instanceof ShareLoader.ConflictException).isEqualTo(onConflict == OnConflict.REFUSE);
+    }
+
     private void loseEachTransaction(Consumer<Share> check) throws IOException {
         load(newShare(), MANY, OnConflict.REFUSE, number -> true);
         for (int lost : upTo(transactions)) {
