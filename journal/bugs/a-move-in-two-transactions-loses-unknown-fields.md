@@ -4,15 +4,15 @@ Reports: K7. Harm: lost data. State: partly fixed.
 
 **Found by** a review of [the rule for built records](../never-guessing.md).
 
-**For users.** A program loses the fields that it does not know if it deletes a record, and a later transaction rebuilds that from a request or other outside values.
+**For users.** A program loses the fields that it does not know if it deletes a record, and a later transaction rebuilds that from outside values such as a request, or in TypeScript field by field.
 
 **How it showed.** An older program deletes a container. A later transaction, perhaps of another process, builds it anew and puts it elsewhere. Nothing throws, and its hazard class is gone.
 
 **Cause.** The second transaction never meets the original.
 
-**Fix.** The put is refused wherever the process has evidence that the record is a copy. In Java that is a string or another object which it shares with a record that was read. With an `@Identity` only the identity was traced, and now any field is, if the identities are equal. TypeScript checked nothing, and now [goes by the values of its earlier reads](a-typescript-copy-lacks-unknown-fields.md).
+**Fix.** The put is refused wherever the process has evidence that the record is a copy. In Java that is a string or another object which it shares with a record that was read. With an `@Identity` only the identity was traced, and now any field is, if the identities are equal. TypeScript has no such evidence, and [going by equal values failed](a-typescript-copy-lacks-unknown-fields.md).
 
-**What is left.** A put of which nothing ties the values to the original: they come from another process, or in Java through text. The delete is then exactly that of a container which leaves, and the put that of one which comes back with other cargo, and must not get its old hazard class. So no rule can keep the field, and a rule that throws must also throw at that plain delete or at that plain put. The promise that a write which could lose a field throws, and the promises that `delete` works on any object and that older programs go on working, cannot all hold here.
+**What is left.** A put of which nothing ties the values to the original: they come from another process, in Java through text, or are TypeScript's strings and numbers. The delete is then exactly that of a container which leaves, and the put that of one which comes back with other cargo, and must not get its old hazard class. So no rule can keep the field, and a rule that throws must also throw at that plain delete or at that plain put. The promise that a write which could lose a field throws, and the promises that `delete` works on any object and that older programs go on working, cannot all hold here.
 
 **What we tried first.** Both ways of throwing were built.
 
@@ -23,4 +23,4 @@ Reports: K7. Harm: lost data. State: partly fixed.
 
 **Cost.** A weak reference for each traced field of a record that is read with unknown fields.
 
-**Test.** In `UnknownFieldsTest`, `aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal` passes, and `aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` is expected to fail. "A box that one run has taken cannot be rebuilt by the next" is in `edits.test.ts`.
+**Test.** In `UnknownFieldsTest`, `aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal` passes, and `aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` is expected to fail. So is "a box that one run has taken cannot be rebuilt by the next" in `edits.test.ts`.

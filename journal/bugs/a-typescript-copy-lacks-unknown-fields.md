@@ -4,22 +4,26 @@ Reports: K6. Harm: lost data. State: partly fixed.
 
 **Found by** reading the manual.
 
-**For users.** In TypeScript, a copy that you build field by field from an earlier read lacks its unknown fields, unless its values give it away and it is refused.
+**For users.** In TypeScript, a copy that you build field by field lacks unknown fields if you read its original before the transaction, or append it to a queue beside an edit without a shape.
 
 **How it showed.** A program builds a copy of a record, and leaves the original where it is. The copy lacks the fields that the program does not know, and nothing is refused. That happened in two cases: the copy gained a field and went into another collection, or the transaction neither read nor removed the original. The fields are gone only if a later transaction deletes the original.
 
 **Cause.** The first case was let through on purpose, as it makes the same calls as a line in a log. In the second, the transaction has never met the original. Java knows such a copy by the identity of its strings, and JavaScript's strings have none.
 
-**Fix.** A built object that has a value of a record which the run has met, under the same name, must name all of that record's fields.
+**Fix of the first case.** A built object that has a value of a record which the run has met, under the same name, must name all of that record's fields.
 
-For the second case, a connection remembers its last 2 MB of reads. We had thought that comparing by value would refuse every new record that shares a status with an old one. So only those fields count in which the records that were read mostly differ: they have over half as many values as the most varied field. Text goes before numbers. While a field has fewer than eight values, half of such fields must agree. A record that the object resembles as much, and of which it lacks nothing, clears it.
+**What is left.**
 
-**What is left.** Three kinds of copy from an earlier read pass.
+- A copy of an earlier read. `put(tx, 'c', { number: shown.number })` and `put(tx, 'c', { number: form.number })` can hand the library equal values in equal states. The first is a copy, and the second a new record, which an older program must be able to make. A shape does not help: it says which fields are unknown, but not where a value came from.
+- Without a shape, a copy that gains a field and is appended to a queue, while the run edits its original in place. These are the calls of the manual's edit with a line in a log. A shape settles it.
 
-- One that keeps no telling value, such as a copy under a new number. It hands the library the very values of a new record.
-- Without a shape, one that gains a field in a collection of another name. These are the calls of a page that makes a job of a container which it shows. Refusing them would spread [the refusals of correct programs](typescript-without-a-shape-refuses-one-version.md) to nearly every page. A shape settles it.
-- One whose original the connection does not remember. It was read over 2 MB ago, by another connection, or not through a collection: by `find`, in the feed or the past, or by `follow` in a share that is not open.
+**What we tried first.**
 
-**Cost.** Without a shape, a line in a log that repeats a field of a record which its transaction has read is refused. So is a new record that lacks an optional field, and has the number of one that was read with it. Among very few records, a status can pass for such a number. On a busy machine a read took 2.6 µs in place of 1.4, and the first built put after 10,000 new reads took 0.1 s, to index them.
+| Attempt | Result |
+|---|---|
+| A connection remembers its last 2 MB of reads, and refuses a built object that has a telling value of one and lacks a field of it. A field is telling if the records mostly differ in it | It caught a container that was rebuilt with its number, and missed one under a new number or from another connection. But it [refused new records for good](an-earlier-read-refuses-a-new-typescript-record.md) if one value was equal by chance, even with a shape. A read took 2.6 µs in place of 1.4. It was taken out |
+| Refuse the line beside an edit too | It broke the programs that follow that recipe of the manual of 0.4.0 |
 
-**Test.** The copies in `edits.test.ts`, of which "a copy of an earlier read is refused though it gains a field in another collection" is expected to fail. `old-programs.test.ts` now also duplicates records that were read before the transaction.
+**Cost.** Without a shape, a line that repeats a field of a record [is refused](typescript-without-a-shape-refuses-one-version.md) if its transaction only reads that record, or if the log is a map or list. The changelog has the step.
+
+**Test.** In `edits.test.ts`, "a copy that gains a field in another collection is refused" passes. "So is a copy of what an earlier snapshot has shown" and "so is one in a queue beside an edit of its original" are expected to fail. `old-programs.test.ts` draws the first case too.

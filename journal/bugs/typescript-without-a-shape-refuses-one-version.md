@@ -6,7 +6,7 @@ Reports: K33. Harm: broken promise. State: open.
 
 **Found by** [trying the clients](../trying-the-clients.md) on real servers.
 
-**How it showed.** Nine of eleven small programs that were chosen to provoke it got a `MappingError`, with no other version about. They leave out an optional field, change a union's member, drop a dictionary's or a map key's field, delete a box and log its number, take a job and edit its box, use one field's name for two types (two programs), or use one collection's name for two types. With shapes, all commit but the one with optional fields in a map's keys, which needs `'any'`. Nothing is written or lost. Since [copies whose originals stay](a-rebuilt-box-gives-way-in-typescript.md) are checked, so is a program that reads a record with an optional field and builds one without it. Since [copies that gain a field](a-typescript-copy-lacks-unknown-fields.md) are checked, so is a line in a log that repeats a field of a record that was read.
+**How it showed.** Nine of eleven small programs that were chosen to provoke it got a `MappingError`, with no other version about. They leave out an optional field, change a union's member, drop a dictionary's or a map key's field, delete a box and log its number, take a job and edit its box, use one field's name for two types (two programs), or use one collection's name for two types. With shapes, all commit but the one with optional fields in a map's keys, which needs `'any'`. Nothing is written or lost. Since [copies whose originals stay](a-rebuilt-box-gives-way-in-typescript.md) are checked, so is a program that reads a record with an optional field and builds one without it. Since [copies that gain a field](a-typescript-copy-lacks-unknown-fields.md) are checked, so is a line in a log that repeats a field of a record that was read, unless it goes into a queue beside an edit of that record.
 
 **Cause.** Each makes the very calls of an old program that loses a field or a type, and TypeScript has no types at run time.
 

@@ -1,11 +1,9 @@
-# Tests that changed with the checks of earlier reads and the pending view
+# Tests that changed with the pending view
 
 | Test | Change | Why |
 |---|---|---|
 | `pending-orders.test.ts`, "an outcome that does not come holds the queries back for a second at most" | It now expects the wait to end with the call, and checks the view both during and after it | Going on after a second was the guess that [made writes vanish](../bugs/pending-writes-vanish-though-they-commit.md). It contradicted that bug's expected failure |
 | `pending-orders.test.ts`, the seeded test | Its steps are a second apart in the cluster's time | That is stricter: it reaches the case above |
-| `write-paths.test.ts` | The stocked job has another vessel than the stocked call | One connection plays many cases. One polled the job, and another built an object with its vessel, which is now refused as [a copy of an earlier read](../bugs/a-typescript-copy-lacks-unknown-fields.md) |
-| `old-programs.test.ts` | It also duplicates records that were read before the transaction | That is stricter |
 | `UnknownFieldsTest.aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` | A refusal must name `hazmat`, and not `hazard` | That is the field's name, so the test would have failed even after a fix |
 
 The stand-in for a connection in the console's `banner.test.ts` also gives its snapshot to live queries, whose age `useSnapshotAge` now reports. Its demands are the same.

@@ -10,6 +10,7 @@ import {
   MappingError,
   Opaque,
   type Shape,
+  type Share,
   type SharedMap,
   type Transaction,
   Uuid,
@@ -241,7 +242,7 @@ describe('without a shape', () => {
     expect(() => local.run(edit)).toThrow("'hazard'");
   });
 
-  test('boxes can be edited in place by spreads, each with a line in a log that has fields of its own', () => {
+  test('boxes can be edited in place by spreads, each with a line in a log', () => {
     const [a, b] = [explosive({ number: 'A', kg: 1, state: 'new' }), { number: 'B', kg: 2, state: 'new' }];
     const { local, boxes, stored } = storing({ a, b });
     const log = local.share.queue('log');
@@ -249,7 +250,7 @@ describe('without a shape', () => {
     local.run((tx) =>
       (boxes as SharedMap<string, typeof b>).scan(tx).forEach((box, key) => {
         boxes.put(tx, key, { ...box, kg: 5, state: 'weighed' });
-        log.append(tx, { box: box.number, state: 'weighed', at: 5 });
+        log.append(tx, { number: box.number, state: 'weighed', at: 5 });
       }),
     );
 
@@ -290,6 +291,28 @@ describe('without a shape', () => {
     expect(() => local.run((tx) => local.share.map('plan').put(tx, 'noted', copy(tx)))).toThrow("'hazard'");
   });
 
+  const copyBesideAnEdit = (write: (tx: Transaction, share: Share, copy: object) => void) => () => {
+    const { local, boxes } = storing({ a: explosive({ number: 'A', kg: 1 }) });
+    const edit = (tx: Transaction) => {
+      const box = boxes.get(tx, 'a') as { number: string };
+      boxes.put(tx, 'a', { ...box, kg: 2 });
+      write(tx, local.share, { number: box.number, kg: 2, at: 5 });
+    };
+
+    expect(() => local.run(edit)).toThrow("'hazard'");
+  };
+
+  test(
+    'so is one in a map beside an edit of its original',
+    copyBesideAnEdit((tx, share, copy) => share.map('plan').put(tx, 'noted', copy)),
+  );
+
+  // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
+  test.fails(
+    'so is one in a queue beside an edit of its original',
+    copyBesideAnEdit((tx, share, copy) => share.queue('plan').append(tx, copy)),
+  );
+
   // journal/bugs/follow-escapes-the-check-of-copies.md
   test('so is a copy of what a reference leads to, unless a shape knows the field', () => {
     const { local, boxes } = storing({ a: explosive(light) });
@@ -302,59 +325,38 @@ describe('without a shape', () => {
   });
 
   // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
-  test('so is a copy of what an earlier snapshot has shown', () => {
+  test.fails('so is a copy of what an earlier snapshot has shown', () => {
     const { local, boxes, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
     const { number } = stored().a as { number: string };
 
     expect(() => local.run((tx) => boxes.put(tx, 'c', { number, kg: 2 }))).toThrow("'hazard'");
   });
 
-  test('among many boxes, a copy is known by its number, and a new box may share its state and weight', () => {
-    const box = (i: number) => ({ number: `N${i}`, kg: i, state: `state ${i % 3}` });
-    const { local, boxes, stored } = storing(
-      Object.fromEntries(Array.from({ length: 20 }, (_, i) => [i, explosive(box(i))])),
-    );
-    stored();
+  // journal/bugs/an-earlier-read-refuses-a-new-typescript-record.md
+  test.for([undefined, { container: 'string', to: 'string' } as const])(
+    'a new job may have a value of one that was taken earlier, with the shape %o',
+    (shape) => {
+      const { local } = storing({});
+      const newer = local.share.queue<unknown>('jobs');
+      const jobs = shape ? newer.withShape(shape) : newer;
+      for (let i = 0; i < 20; i++) {
+        local.run((tx) => newer.append(tx, { container: `C${i}`, to: `A${i}`, urgent: true }));
+        local.run((tx) => jobs.poll(tx));
+      }
 
-    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N7', kg: 99, state: 'new' }))).toThrow('boxes/7');
-    expect(() => local.run((tx) => boxes.put(tx, 'c', { ...box(7), number: 'N99' }))).not.toThrow();
-    expect(() => local.run((tx) => local.share.queue('jobs').append(tx, { number: 'N7', crane: 1 }))).not.toThrow();
-  });
+      local.run((tx) => jobs.append(tx, { container: 'C99', to: 'A3' }));
 
-  test('only the latest 2 MB of reads are kept', () => {
-    const box = (i: number) => [`${100 + i}`, explosive({ number: `N${i}`, photo: new Uint8Array(100_000) })];
-    const { local, boxes, stored } = storing(Object.fromEntries(Array.from({ length: 30 }, (_, i) => box(i))));
-    stored();
+      expect(newer.values(local.snapshot)).toEqual([{ container: 'C99', to: 'A3' }]);
+    },
+  );
 
-    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N29' }))).toThrow("'hazard'");
-    expect(() => local.run((tx) => boxes.put(tx, 'c', { number: 'N0' }))).not.toThrow();
-  });
-
-  test('an earlier read does not count against a box that has since moved and lost the field by name', () => {
-    const { local, boxes, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
-    stored();
-    local.run((tx) => (boxes.moveTo(tx, 'a', boxes, 'b'), boxes.update(tx, 'b', { set: { hazard: null } })));
-
-    local.run((tx) => boxes.put(tx, 'b', { number: 'A', kg: 2 }));
-
-    expect(stored()).toEqual({ b: { number: 'A', kg: 2 } });
-  });
-
-  // See journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md.
-  test('a box that one run has taken cannot be rebuilt by the next', () => {
+  // journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md
+  test.fails('a box that one run has taken cannot be rebuilt by the next', () => {
     const { local, boxes } = storing({ a: explosive({ number: 'A', kg: 1 }) });
     let taken = { number: '' };
     local.run((tx) => ((taken = boxes.get(tx, 'a') as typeof taken), boxes.delete(tx, 'a')));
 
     expect(() => local.run((tx) => local.share.map('ship').put(tx, 'c', { number: taken.number }))).toThrow("'hazard'");
-  });
-
-  // journal/bugs/a-typescript-copy-lacks-unknown-fields.md
-  test.fails('a copy of an earlier read is refused though it gains a field in another collection', () => {
-    const { local, stored } = storing({ a: explosive({ number: 'A', kg: 1 }) });
-    const { number } = stored().a as { number: string };
-
-    expect(() => local.run((tx) => local.share.map('plan').put(tx, 'c', { number, at: 5 }))).toThrow("'hazard'");
   });
 
   test('a copy that passes for a new record takes no field from any other, and its original keeps all', () => {
@@ -586,16 +588,6 @@ describe('with a shape', () => {
 
     expect(stored().a).toEqual({ fee: 3 });
     expect(() => local.run((tx) => calls.put(tx, 'c', { fee: calls.require(tx, 'b').fee }))).toThrow("'hazard'");
-  });
-
-  // See journal/bugs/a-typescript-copy-lacks-unknown-fields.md.
-  test('a copy of an earlier read may lack the fields of the shape, but no others', () => {
-    const { local, calls } = calling({ a: { fee: 1, note: 'late' }, b: explosive({ fee: 2 }) });
-    const [a, b] = calls.values(local.snapshot);
-
-    expect(() => local.run((tx) => calls.put(tx, 'c', { fee: a!.fee }))).not.toThrow();
-    expect(() => local.run((tx) => calls.put(tx, 'd', { fee: b!.fee }))).toThrow("'hazard'");
-    expect(() => local.run((tx) => calls.put(tx, 'd', { ...b!, note: 'copied' }))).not.toThrow();
   });
 
   test('a widened number is read as a number, and stays a decimal with its scale', () => {

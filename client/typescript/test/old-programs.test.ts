@@ -179,10 +179,7 @@ function play(
     setLid: (place, lid) => mapOf(place).update(tx, place, { set: { lid } }),
   });
   // A form is read before its transaction.
-  // Its copy is known by its values, and not if it gains a field in the other map. See journal/bugs/a-typescript-copy-lacks-unknown-fields.md.
-  const first = steps[0]!;
-  const canBeTold = areDistinct && (!first.change.note || mapOf(first.here) === mapOf(first.there));
-  const isForm = steps.length === 1 && (canBeTold || first.edit[0] !== 'duplicate') && random(2) === 0;
+  const isForm = steps.length === 1 && steps[0]!.edit[0] !== 'duplicate' && random(2) === 0;
   const shown = new Map(PLACES.map((place) => [place, mapOf(place).get(local.snapshot, place)]));
 
   try {

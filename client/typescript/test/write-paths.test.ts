@@ -6,8 +6,6 @@ import { useCluster } from './support/cluster.js';
 const cluster = useCluster('plain');
 
 const NEWER = { vessel: 'Ada', fee: new Decimal('12.50'), eta: new Instant(5), lifts: new Opaque(Uint8Array.of(0)) };
-/** One connection plays many cases, so none may rebuild what another has polled. */
-const JOB = { ...NEWER, vessel: 'Cleo' };
 const SHAPE = { vessel: 'string', fee: 'number', eta: 'instant', lifts: 'any' } as const;
 const SPREAD = { vessel: 'Bea', fee: 12.5, eta: NEWER.eta, lifts: null };
 const BY_JSON = { vessel: 'Bea', fee: '12.50', eta: `${NEWER.eta}`, lifts: null };
@@ -42,7 +40,7 @@ let shares = 0;
 async function resultOf(owner: Hawser, writer: Hawser, reach: (name: string) => Promise<Share>, names: string[]) {
   const share = await owner.create(`paths/${shares++}`);
   const { calls, jobs, plan, archive } = collectionsOf(share);
-  await owner.transact((tx) => (calls.put(tx, 'm', NEWER), jobs.append(tx, JOB), plan.append(tx, 'm', NEWER)));
+  await owner.transact((tx) => (calls.put(tx, 'm', NEWER), jobs.append(tx, NEWER), plan.append(tx, 'm', NEWER)));
   const reached = await reach(share.name);
   try {
     await writer.transact((tx) => names.forEach((name) => WRITES[name]!(tx, collectionsOf(reached))));

@@ -87,10 +87,7 @@ export abstract class SharedCollection extends Handle {
   }
 
   protected decode<V>({ key, object }: Entry): V {
-    const { share, name: collection, layout } = this;
-    const value = decodeAt<V>(share, key, object, layout);
-    if (typeof value === 'object') this.identity.earlierReads?.note({ share, collection, key, layout }, object);
-    return value;
+    return decodeAt(this.share, key, object, this.layout);
   }
 
   /** Decodes a value that is handed to the program, which may build another from it. */
@@ -168,8 +165,7 @@ export abstract class SharedCollection extends Handle {
   }
 
   #siteOf(context: ReadContext, key: Key): Site {
-    const { earlierReads } = this.identity;
-    return { reader: this.reader(context), collection: this.name, layout: this.layout, key, earlierReads };
+    return { reader: this.reader(context), collection: this.name, layout: this.layout, key };
   }
 
   protected updateObject<V, R extends keyof V>(

@@ -223,9 +223,6 @@ export function follow<T>(context: ReadContext, ref: Ref<T>, shape?: NoInfer<Sha
   const map = splitKey(checkedKey(ref.key));
   if (map) new KeyTypeCheck(map.name, map.kind).toRead(reader);
   const [object, layout] = [reader.get(ref.key), shape === undefined ? undefined : layoutOf(shape)];
-  if (!object) return undefined;
-  const place = { collection: map?.name ?? '', layout, key: ref.key };
-  context.edits?.meet({ ...place, reader }, object, 'read');
-  reader.base.identity.earlierReads?.note({ ...place, share: ref.share }, object);
-  return decodeAt<T>(ref.share, ref.key, object, layout);
+  if (object) context.edits?.meet({ reader, collection: map?.name ?? '', layout, key: ref.key }, object, 'read');
+  return object && decodeAt<T>(ref.share, ref.key, object, layout);
 }

@@ -1,7 +1,6 @@
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
 import { allOf, FIRST_VERSION_WITH_KEYS, type Selection } from '../kernel/selection.js';
-import type { EarlierReads } from '../transaction/earlier-reads.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
 import { PartialCopy } from './partial-copy.js';
@@ -32,10 +31,7 @@ export class Fetcher {
   mayNameKeys = false;
   readonly #places = new Map<string, Place>();
 
-  constructor(
-    private readonly requests: Requests,
-    private readonly earlierReads: EarlierReads,
-  ) {}
+  constructor(private readonly requests: Requests) {}
 
   onVersion(version: number): void {
     this.mayNameKeys ||= version >= FIRST_VERSION_WITH_KEYS;
@@ -47,7 +43,7 @@ export class Fetcher {
       { kind: 'fetch', share: name, time: 0, latest: true, selection: NOTHING },
       timeoutMs,
     );
-    const share = new ShareIdentity(name, found.generation, true, this.earlierReads);
+    const share = new ShareIdentity(name, found.generation, true);
     this.#note(share, found);
     return share;
   }

@@ -109,7 +109,7 @@ export class Calls {
     /** Closes a share that has been deleted, without waiting for the gateway's notice. */
     readonly dropDeleted: (share: number) => void,
   ) {
-    this.fetcher = new Fetcher(requests, views.earlierReads);
+    this.fetcher = new Fetcher(requests);
   }
 
   async run<T>(

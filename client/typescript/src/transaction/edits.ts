@@ -1,6 +1,7 @@
 import { MappingError } from '../errors.js';
-import { readFields, writeFields } from '../kernel/fields.js';
+import { type Fields, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, keyOfText, type KeyRange, textOfKey } from '../kernel/keys.js';
+import { Reader } from '../kernel/reader.js';
 import { allOf } from '../kernel/selection.js';
 import type { Entry } from '../kernel/tree.js';
 import type { Need } from '../remote/extracts.js';
@@ -8,11 +9,22 @@ import type { Glimpses } from '../remote/glimpses.js';
 import { describeKey } from '../values/collection-keys.js';
 import { valueIn } from '../values/objects.js';
 import { type Layout, signaturesIn } from '../values/shape.js';
-import { encodeValue, isStoredForm, KINDS, type Position, Tag, topOf, wasRead } from '../values/values.js';
-import { walk } from '../values/walk.js';
+import {
+  atElement,
+  atField,
+  atKey,
+  encodeValue,
+  fieldsIn,
+  hasParts,
+  isStoredForm,
+  KINDS,
+  type Position,
+  Tag,
+  topOf,
+  wasRead,
+} from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
-import { type EarlierReads, labelOf } from './earlier-reads.js';
-import { entryOf, findEarlierLoss, findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
+import { entryOf, findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
 import type { ShareWriter } from './share-writer.js';
 
 /** One use of a key. A write and the value that it replaces have the same one. */
@@ -21,7 +33,6 @@ export interface Site {
   readonly collection: string;
   readonly layout: Layout | undefined;
   readonly key: Key;
-  readonly earlierReads?: EarlierReads | undefined;
 }
 
 /** How a run has met a stored value. A sample is another entry of a collection, which only shows the kinds of its fields. */
@@ -162,29 +173,21 @@ export class Edits {
     if (this.#values.length === 0) return;
     this.#examine();
     const loss = findLoss(this.#met, this.#written);
-    if (loss) refuse(loss.to.site, loss.from.site, whyLost(textOfKey(loss.name), nameOf(loss.from.site), loss.from.at));
-    if (this.#hasTypedValues) for (const [site, value] of this.#values) this.#requireSameKinds(site, value);
-    this.#checkAgainstEarlierReads();
-    this.#dependOnPossibleOriginals();
-  }
-
-  #checkAgainstEarlierReads(): void {
-    let byEntry: Map<string, MetRecord[]> | undefined;
-    for (const built of this.#written) {
-      const found = built.isBuilt && built.at.layout?.kind !== 'any' && built.site.earlierReads?.originalsOf(built);
-      if (!found || found.length === 0) continue;
-      if (!byEntry) {
-        byEntry = new Map();
-        for (const record of this.#met) entryOf(byEntry, labelOf(entryAt(record.site)), () => []).push(record);
-      }
-      // An entry that the run has met itself has been judged as it is now.
-      const earlier = found.filter(({ site }) => !byEntry!.has(labelOf(site)));
-      const loss = findEarlierLoss(built, earlier, [...found, ...(byEntry.get(labelOf(entryAt(built.site))) ?? [])]);
-      if (!loss) continue;
-      const { site, at } = loss.from;
-      const original = `${site.share}:${describeKey(site.key)}, as it was before this transaction`;
-      refuse(built.site, built.site, whyLost(textOfKey(loss.name), original, at));
+    if (loss) {
+      const [from, to, name] = [loss.from.site, loss.to.site, textOfKey(loss.name)];
+      refuse(
+        to,
+        from,
+        `It has an object that you built without the field '${name}' of ${nameOf(from)}, so that field could be lost. ` +
+          'Change or spread the value that you read, use update or moveTo, or name the field. ' +
+          (loss.from.at.layout
+            ? `If your program knows '${name}', add it to the shape. `
+            : `If your program knows '${name}', say so with withShape. `) +
+          'If the object is another thing, use overwrite.',
+      );
     }
+    if (this.#hasTypedValues) for (const [site, value] of this.#values) this.#requireSameKinds(site, value);
+    this.#dependOnPossibleOriginals();
   }
 
   /** A removed record may have gained a field since the snapshot, so its key counts as read if a built record may be a copy of it. */
@@ -251,21 +254,33 @@ export class Edits {
   }
 }
 
+/** Visits an encoded value and all its parts. */
+function walk(value: Uint8Array, at: Position, visit: (part: Uint8Array, at: Position, fields?: Fields) => void): void {
+  if (!hasParts(value)) return visit(value, at);
+  const [fields, parts] = contentsOf(value);
+  visit(value, at, fields);
+  fields?.forEach((field, name) => walk(field, atField(at, name), visit));
+  parts?.forEach((part, i) => walk(part, value[0] === Tag.map && i % 2 === 0 ? atKey(at) : atElement(at), visit));
+}
+
 /** Names a part by its nearest field, and its steps into collections from there. A value that no field holds goes by its collection. */
 const fieldLabel = ({ collection }: Site, { name, path }: Position): string =>
   name === '' ? collection + path : path.slice(path.lastIndexOf(`/${name}`));
 
+/** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
+function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
+  try {
+    return KINDS[value[0]!] === 'collection'
+      ? [undefined, new Reader(value.subarray(1)).all((part) => part.bytes())]
+      : [fieldsIn(value)];
+  } catch {
+    return [];
+  }
+}
+
 /** Fields of one name have the same stored forms if their records have the same shape, or none. */
 const formLabel = ({ collection }: Site, { name, holder }: Position): string =>
   name === '' ? collection : `${holder?.signature ?? ''}/${name}`;
-
-const entryAt = ({ reader, key }: Site) => ({ share: reader.base.name, key });
-
-const whyLost = (name: string, original: string, at: Position): string =>
-  `It has an object that you built without the field '${name}' of ${original}, so that field could be lost. ` +
-  'Change or spread the value that you read, use update or moveTo, or name the field. ' +
-  `If your program knows '${name}', ${at.layout ? 'add it to the shape' : 'say so with withShape'}. ` +
-  'If the object is another thing, use overwrite.';
 
 const nameOf = ({ reader, key }: Site): string => `${reader.base.name}:${describeKey(key)}`;
 

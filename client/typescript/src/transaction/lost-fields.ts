@@ -1,17 +1,15 @@
 import type { Fields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, sameBytes } from '../kernel/keys.js';
+import { Kind, splitKey } from '../values/collection-keys.js';
 import { signatureOf } from '../values/shape.js';
 import { type Position, Tag, TYPE_FIELD } from '../values/values.js';
 import type { Site } from './edits.js';
 
-/** A record at some depth of an object. */
-export interface RecordIn<Where = Pick<Site, 'collection'>> {
-  readonly site: Where;
+interface RecordAt {
+  readonly site: Site;
   readonly at: Position;
   readonly fields: Fields;
 }
-
-type RecordAt = RecordIn<Site>;
 
 /** A stored record, at any depth, that a run has read, replaced or deleted. */
 export interface MetRecord extends RecordAt {
@@ -49,7 +47,7 @@ export function findLoss(met: readonly MetRecord[], written: readonly WrittenRec
     sortOfMet,
   )) {
     const from = originals[0]!;
-    const atRisk = fieldsAtRisk(from);
+    const atRisk = [...from.fields.keys()].filter((name) => !from.at.layout?.fields?.has(name));
     for (const copies of built) {
       const to = copies[0]!;
       const names = atRisk.filter((name) => lacks(to, from, name));
@@ -62,37 +60,10 @@ export function findLoss(met: readonly MetRecord[], written: readonly WrittenRec
   return undefined;
 }
 
-const fieldsAtRisk = ({ fields, at }: RecordIn): Key[] =>
-  [...fields.keys()].filter((name) => !at.layout?.fields?.has(name));
-
-/**
- * Finds a field that a built record lacks of the original which it most resembles. The originals were read before the run, so unlike records
- * of other collections do not count: a page often makes a job or a line in a log of what it shows.
- *
- * @param rivals other records that it may have been made of, and whose fields are guarded by `findLoss`
- */
-export function findEarlierLoss<Original extends RecordIn>(
-  built: WrittenRecord,
-  originals: readonly Original[],
-  rivals: readonly RecordIn[],
-): { from: Original; name: Key } | undefined {
-  const likeness = ({ fields }: RecordIn) =>
-    [...built.fields].filter(([name, value]) => sameBytes(value, fields.get(name))).length;
-  const lostOf = (from: RecordIn) => fieldsAtRisk(from).find((name) => lacks(built, from, name));
-  const whole = [...rivals, ...originals].filter((from) => lostOf(from) === undefined);
-  for (const from of originals) {
-    const name = lostOf(from);
-    const isOfOneType = mayBeOfOneType(from, built) && ((from.at.layout && built.at.layout) || areAlike(from, built));
-    if (name !== undefined && isOfOneType && whole.every((other) => likeness(other) < likeness(from)))
-      return { from, name };
-  }
-  return undefined;
-}
-
 /**
  * The built records lack these fields of the originals. That is a loss unless the fields stay in their places, and each built record is
- * shown to be no copy: it is an edit of another record, or it has a field of its own and none of their values. A line in a log that has one
- * cannot be told from a copy that has gained a field.
+ * shown to be no copy: it is an edit of another record, or it has a field of its own and none of their values. A line in a log may have those
+ * that an edit leaves in place.
  */
 function lossWithoutShape(
   originals: readonly MetRecord[],
@@ -101,7 +72,8 @@ function lossWithoutShape(
   places: Places,
 ): Loss | undefined {
   const [first, sample] = [originals[0]!, built[0]!];
-  const isAlike = areAlike(first, sample);
+  const isAlike = isInSamePlace(first, sample) || [...sample.fields.keys()].every((name) => first.fields.has(name));
+  const isLine = !isAlike && splitKey(sample.site.key)?.kind === Kind.queue;
   // These are the values that would give a copy away, each with a record that has it.
   const telling = new Map<string, Omit<Loss, 'to'>>();
   for (const from of originals) {
@@ -110,6 +82,7 @@ function lossWithoutShape(
     const changed = names.find((name) => places.hasLostValue(from, name));
     for (const name of sample.fields.keys()) {
       if (!from.fields.has(name)) continue;
+      if (isLine && places.isEdited(from) && (changed === undefined || !places.hasLostValue(from, name))) continue;
       if (changed !== undefined || !places.isOwnValue(from, name))
         telling.set(valueOf(from, name), { from, name: changed ?? names[0]! });
     }
@@ -139,19 +112,24 @@ const sortOf = ({ site, at, fields }: RecordAt): unknown[] => [
   signatureOf(fields.keys()),
   fields.get(TYPE_FIELD)?.join(),
 ];
-const sortOfBuilt = (record: WrittenRecord) => [...sortOf(record), signatureOf(record.names), record.omittedNulls];
+const sortOfBuilt = (record: WrittenRecord) => [
+  ...sortOf(record),
+  splitKey(record.site.key)?.kind,
+  signatureOf(record.names),
+  record.omittedNulls,
+];
 const sortOfMet = (record: MetRecord) => [
   ...sortOf(record),
   [...record.fields.keys()].filter((name) => record.fields.get(name)![0] === Tag.null),
 ];
 
-function lacks(built: WrittenRecord, met: RecordIn, name: Key): boolean {
+function lacks(built: WrittenRecord, met: MetRecord, name: Key): boolean {
   if (built.at.layout?.fields?.has(name)) return false;
   return !built.names.has(name) || (met.fields.get(name)![0] === Tag.null && built.omittedNulls.includes(name));
 }
 
 /** Says no only for records that cannot be two versions of one thing. */
-function mayBeOfOneType(met: RecordIn, built: WrittenRecord): boolean {
+function mayBeOfOneType(met: MetRecord, built: WrittenRecord): boolean {
   const [metChoice, builtChoice] = [met.fields.get(TYPE_FIELD), built.fields.get(TYPE_FIELD)];
   if (metChoice && builtChoice && !sameBytes(metChoice, builtChoice)) return false;
   if (isInSamePlace(met, built)) return true;
@@ -162,13 +140,10 @@ function mayBeOfOneType(met: RecordIn, built: WrittenRecord): boolean {
   return shared > 0 && (shared === built.fields.size || !isNested);
 }
 
-const areAlike = (original: RecordIn, built: RecordIn): boolean =>
-  isInSamePlace(original, built) || [...built.fields.keys()].every((name) => original.fields.has(name));
-
-const isInSamePlace = (a: RecordIn, b: RecordIn): boolean =>
+const isInSamePlace = (a: RecordAt, b: RecordAt): boolean =>
   a.site.collection === b.site.collection && a.at.path === b.at.path;
 
-const holdsPlaceOf = (outer: RecordIn, inner: RecordIn): boolean =>
+const holdsPlaceOf = (outer: RecordAt, inner: RecordAt): boolean =>
   [...outer.fields.keys()].some((name) => `${inner.at.path}/`.startsWith(`${outer.at.path}/${name}/`));
 
 /** Compares what a run's writes remove with what they leave in the same places. */
@@ -211,6 +186,10 @@ class Places {
     return record.isRemoved && this.#hasLost(record, valueOf(record, name));
   }
 
+  isEdited(record: MetRecord): boolean {
+    return this.#written.has(placeOf(record));
+  }
+
   /** A run may give one new value to many records, and read one of them again. That makes none a copy. */
   isOwnValue(record: MetRecord, name: Key): boolean {
     const value = valueOf(record, name);
@@ -237,7 +216,7 @@ class Places {
 const placeOf = ({ site, at }: RecordAt): string => `${site.reader.base.id}/${site.key}${at.path}`;
 
 /** Names a field with its value. The separator is no byte, so no name holds it. */
-export const valueOf = ({ fields }: RecordIn, name: Key): string => `${name}\u0100${keyOfBytes(fields.get(name)!)}`;
+const valueOf = ({ fields }: RecordAt, name: Key): string => `${name}\u0100${keyOfBytes(fields.get(name)!)}`;
 const valuesOf = (record: RecordAt): string[] => Array.from(record.fields.keys(), (name) => valueOf(record, name));
 const contentOf = (record: RecordAt): string => JSON.stringify(valuesOf(record).sort());
 

@@ -1,5 +1,4 @@
 import { ShareDeletedError, ShareNotOpenError } from '../errors.js';
-import type { EarlierReads } from '../transaction/earlier-reads.js';
 import type { ShareReader } from './share-copy.js';
 
 /**
@@ -15,8 +14,6 @@ export class ShareIdentity {
     readonly generation: number,
     /** Whether a transaction fetches from it if it is not open. */
     readonly isRemote = false,
-    /** Those of the connection that has opened or found the share. */
-    readonly earlierReads?: EarlierReads,
   ) {}
 
   /** Returns what the function finds by the name, and throws unless that is this share. */

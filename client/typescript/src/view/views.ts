@@ -4,7 +4,6 @@ import { isReserved } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
 import type { Tree } from '../kernel/tree.js';
 import { applyChange, readChange } from '../kernel/writes.js';
-import { EarlierReads } from '../transaction/earlier-reads.js';
 import { readId, type TransactionId } from '../wire/id.js';
 import type { ResumePoint } from '../wire/resume-point.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -46,7 +45,6 @@ export class Views {
   latest = new Snapshot(0, new Map(), new Moment());
   receivedTime = 0;
   readonly downloads = new Downloads();
-  readonly earlierReads = new EarlierReads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
   /** Whether transactions on shares that are not open need the view to move on, though no open share is in reach. */
@@ -112,11 +110,7 @@ export class Views {
 
   /** Expects a copy of the share in the next frame. */
   join(id: number, name: string, generation: number, ranges = KeyRanges.ALL): void {
-    this.#staged.set(id, {
-      identity: new ShareIdentity(name, generation, false, this.earlierReads),
-      tree: undefined,
-      ranges,
-    });
+    this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined, ranges });
   }
 
   /** Expects a copy of other ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */

@@ -3,14 +3,13 @@ import type { Transaction } from '../../src/index.js';
 import type { Tree } from '../../src/kernel/tree.js';
 import { Share } from '../../src/share.js';
 import { Draft } from '../../src/transaction/draft.js';
-import { EarlierReads } from '../../src/transaction/earlier-reads.js';
 import { ShareCopy } from '../../src/view/share-copy.js';
 import { ShareIdentity } from '../../src/view/share-identity.js';
 import { Snapshot } from '../../src/view/snapshot.js';
 
 /** A share without a cluster. A body runs once, and what it has written becomes the next snapshot. */
 export class LocalShare {
-  readonly #identity = new ShareIdentity('yard', 0, false, new EarlierReads());
+  readonly #identity = new ShareIdentity('yard', 0);
   readonly share = new Share(this.#identity);
   snapshot = this.#snapshotOf(undefined);
 
