@@ -142,8 +142,13 @@ public final class GroupCoverage {
         return allSpans.stream().anyMatch(span -> store.wants(span.after(), span.through()));
     }
 
+    /** Tells whether a reader is sure to miss commits. A store that has just given the group up sends no page, though nothing is missing. */
+    public boolean isLostAfter(HistoryPosition position) {
+        return knowsWhereWhole() && !position.covers(wholeAfter()) && !isBeingMendedAfter(position);
+    }
+
     /** Tells whether the stores have what follows a position between them, and a holder is putting that together. */
-    public boolean isBeingMendedAfter(HistoryPosition position) {
+    private boolean isBeingMendedAfter(HistoryPosition position) {
         return history.stream().anyMatch(span -> position.covers(span.startTime()) && !position.covers(span.settled()))
                 && heardHolders.stream().anyMatch(this::isAwaitedBy);
     }

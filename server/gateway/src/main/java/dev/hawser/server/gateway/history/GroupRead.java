@@ -92,7 +92,7 @@ final class GroupRead implements Exchange.Question {
                 Kind.PAGE,
                 after,
                 request -> new ToHistory.Read(exchange.routes.lane(), request, group, pattern, after, maxBytes),
-                coverage -> coverage.knowsWhereWhole() && !coverage.isBeingMendedAfter(after),
+                coverage -> coverage.isLostAfter(after),
                 answer));
     }
 
