@@ -26,3 +26,5 @@ This was the third such straggler, so the judge no longer needs a quiet cluster 
 `WholeHistoryTest.oneEarlyStampAddsNoLaterCommitToAMoment`, as an expected failure, demanded a moment that lacks a commit of the same share with an earlier stamp. That contradicts `aTimeOfDayHasAllCommitsStampedByThenThoughTheClocksWentBack`. It now demands the unchanged moment for another share, and a refusal for the same one. Tests that called `Feeds.timeAt` call `MomentSearch.timeAt`, with the same assertions.
 
 `wire-vectors.test.ts` leaves out the vector of `RestoreConsumer`, a new message that the TypeScript client never sends.
+
+`PastAudit` also rejects a moment that reaches too far. It accepts a refusal only if the stamps went back by more than 10 s, and the error names the right time.

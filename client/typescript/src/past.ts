@@ -164,26 +164,27 @@ export class Past {
     if (laterAfter >= end) return end;
     const { latest, timeOfDayMicros } = await this.#present(TIMES_ONLY);
     const momentMs = moment.getTime();
-    let [last, lastMs, firstLater] = [laterAfter, 0, Infinity];
-    const isDoubtful = () => firstLater < last && lastMs < momentMs - SKEW_MS;
-    const conclude = (laterTime: number, laterMs: number) => {
-      if (!isDoubtful() || laterMs - (laterTime - last) / 1000 <= momentMs) return last;
+    let [last, lastMs, highestMs, firstLater, isDoubtful] = [laterAfter, 0, 0, Infinity, false];
+    const conclude = (nextOffsetMs = -Infinity) => {
+      const offsetMs = Math.max(nextOffsetMs, (Number(timeOfDayMicros) - latest) / 1000);
+      if (!isDoubtful || last / 1000 + offsetMs <= Math.max(momentMs, lastMs + SKEW_MS)) return last;
       throw new HawserError(
         `${moment.toISOString()} is ambiguous, as a server's clock was behind. Give a cluster time: ${firstLater - 1} has no ` +
           `commit that was stamped later, and ${last} has all that were stamped by then.`,
       );
     };
-    for (let position = after(laterAfter); !covers(position.commit, isDoubtful() ? Math.max(end, latest) : end);) {
+    for (let position = after(laterAfter); !covers(position.commit, isDoubtful ? Math.max(end, latest) : end);) {
       const page = await this.#page(position);
       for (const { record, commit } of readRecords(page.records)) {
         const [time, stampMs] = [timeOf(commit), readStamp(record).timeOfDay.getTime()];
-        if (time > end) return conclude(time, stampMs);
+        if (time > end) return conclude(stampMs - time / 1000);
+        highestMs = Math.max(highestMs, stampMs);
         if (stampMs > momentMs) firstLater = Math.min(firstLater, time);
-        else [last, lastMs] = [time, stampMs];
+        else [last, lastMs, isDoubtful] = [time, stampMs, firstLater < time && highestMs - stampMs > SKEW_MS];
       }
       position = page.through;
     }
-    return conclude(latest, Number(timeOfDayMicros / 1000n));
+    return conclude();
   }
 
   async #page(position: HistoryPosition): Promise<Incoming<'feedPage'>> {

@@ -58,5 +58,6 @@ test('one early stamp adds no later commit to a moment', async () => {
   expect(await timeOf(102)).toBe(300);
   expect(await timeOf(102, 97)).toBe(500);
   await expect(timeOf(102, 50)).rejects.toThrow('399 has no commit that was stamped later, and 500 has all');
+  await expect(timeOf(140, 100)).rejects.toThrow('is ambiguous');
   await expect(timeOf(102, 50, 103)).rejects.toThrow('is ambiguous');
 });

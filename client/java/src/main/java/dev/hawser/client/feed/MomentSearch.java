@@ -29,6 +29,11 @@ public final class MomentSearch {
 
     private long lastMicros;
 
+    /** Whether a commit before that one has a much later stamp. */
+    private boolean isDoubtful;
+
+    private long highestMicros;
+
     /** The time of the first commit that was stamped later. */
     private long firstLater = Long.MAX_VALUE;
 
@@ -51,32 +56,32 @@ public final class MomentSearch {
     }
 
     private CompletableFuture<Long> read(HistoryPosition after, ToProcess.Present present) {
-        if (after.covers(found.time()) && (!isDoubtful() || after.covers(present.latest()))) {
-            return CompletableFuture.completedFuture(conclude(present.latest(), present.timeOfDayMicros()));
+        long offsetMicros = present.timeOfDayMicros() - present.latest();
+        if (after.covers(found.time()) && (!isDoubtful || after.covers(present.latest()))) {
+            return CompletableFuture.completedFuture(conclude(offsetMicros));
         }
         return feeds.page(pattern, after).thenCompose(page -> {
             for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
                 long time = record.position().time();
                 if (time > found.time()) {
-                    return CompletableFuture.completedFuture(conclude(time, record.timeOfDayMicros()));
+                    return CompletableFuture.completedFuture(
+                            conclude(Math.max(offsetMicros, record.timeOfDayMicros() - time)));
                 } else if (record.timeOfDayMicros() > momentMicros) {
                     firstLater = Math.min(firstLater, time);
+                    highestMicros = Math.max(highestMicros, record.timeOfDayMicros());
                 } else {
                     last = time;
                     lastMicros = record.timeOfDayMicros();
+                    isDoubtful = firstLater < last && highestMicros - lastMicros > SKEW_MICROS;
                 }
             }
             return read(page.through(), present);
         });
     }
 
-    private boolean isDoubtful() {
-        return firstLater < last && lastMicros < momentMicros - SKEW_MICROS;
-    }
-
-    /** Takes a later reading of the clocks. The cluster time in between tells what they would have stamped the last commit with. */
-    private long conclude(long laterTime, long laterMicros) {
-        if (isDoubtful() && laterMicros - (laterTime - last) > momentMicros) {
+    /** Takes how far later clocks are from the cluster time, which tells what they would have stamped the last commit with. */
+    private long conclude(long offsetMicros) {
+        if (isDoubtful && last + offsetMicros > Math.max(momentMicros, lastMicros + SKEW_MICROS)) {
             throw new HawserException(
                     ("%s is ambiguous, as a server's clock was behind. Give a cluster time: %d has no commit that was stamped later, and %d"
                                     + " has all that were stamped by then.")

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Takes snapshots of the past through the faults. Each must be what the feed adds up to by its time. */
@@ -82,8 +83,21 @@ public final class PastAudit {
         Instant now = Instant.EPOCH.plus(run.loop().wallMicros(), ChronoUnit.MICROS);
         FeedCommit commit = commits.isEmpty() ? null : dice.pick(commits);
         if (commit != null && commit.timeOfDay().isBefore(now)) {
+            FeedCommit last = commits.stream()
+                    .filter(other -> !other.timeOfDay().isAfter(commit.timeOfDay()))
+                    .reduce((earlier, later) -> later)
+                    .orElseThrow();
+            long needed = last.time();
+            boolean mayBeRefused = commits.stream()
+                    .anyMatch(other -> other.time() <= needed
+                            && other.timeOfDay().isAfter(last.timeOfDay().plusSeconds(10)));
             long time = cluster.await(
-                    MomentSearch.timeAt(commit.timeOfDay(), "*", run.hawser().feeds()),
+                    MomentSearch.timeAt(commit.timeOfDay(), "*", run.hawser().feeds())
+                            .exceptionallyCompose(failure -> mayBeRefused
+                                            && failure.toString()
+                                                    .contains(" and " + needed + " has all that were stamped")
+                                    ? CompletableFuture.completedFuture(needed)
+                                    : CompletableFuture.failedFuture(failure)),
                     PATIENCE_MICROS,
                     "a time of day is found");
             for (FeedCommit other : commits) {
@@ -91,11 +105,6 @@ public final class PastAudit {
                         other.time() <= time || other.timeOfDay().isAfter(commit.timeOfDay()),
                         () -> commit.timeOfDay() + " is found at " + time + ", and so lacks " + other);
             }
-            long needed = commits.stream()
-                    .filter(other -> !other.timeOfDay().isAfter(commit.timeOfDay()))
-                    .mapToLong(FeedCommit::time)
-                    .max()
-                    .orElseThrow();
             Violation.require(
                     commits.stream().noneMatch(other -> needed < other.time() && other.time() <= time),
                     () -> commit.timeOfDay() + " is found at " + time + ", though all after " + needed

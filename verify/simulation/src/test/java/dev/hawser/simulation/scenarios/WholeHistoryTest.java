@@ -383,8 +383,8 @@ class WholeHistoryTest extends FeedStory {
                 .hasStackTraceContaining(
                         "%d has no commit that was stamped later, and %d has all",
                         commits.get(2).time() - 1, commits.get(4).time());
-        assertThat(timeAt(client, commits.get(4).timeOfDay()))
-                .isEqualTo(commits.get(4).time());
+        Instant early = commits.get(4).timeOfDay();
+        assertThatThrownBy(() -> timeAt(client, early)).hasStackTraceContaining("is ambiguous");
     }
 
     private Throwable resumeAfterARollback(boolean fromPosition) {
