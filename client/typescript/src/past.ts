@@ -165,6 +165,7 @@ export class Past {
     const { latest, timeOfDayMicros } = await this.#present(TIMES_ONLY);
     const momentMs = moment.getTime();
     let [last, lastMs, highestMs, firstLater, isDoubtful] = [laterAfter, 0, 0, Infinity, false];
+    let previous = '';
     const conclude = (nextOffsetMs = -Infinity) => {
       const offsetMs = Math.max(nextOffsetMs, (Number(timeOfDayMicros) - latest) / 1000);
       if (!isDoubtful || last / 1000 + offsetMs <= Math.max(momentMs, lastMs + SKEW_MS)) return last;
@@ -176,6 +177,9 @@ export class Past {
     for (let position = after(laterAfter); !covers(position.commit, isDoubtful ? Math.max(end, latest) : end);) {
       const page = await this.#page(position);
       for (const { record, commit } of readRecords(page.records)) {
+        // Each group stamps its own part of a commit, and the first part's stamp is the commit's.
+        if (commit === previous) continue;
+        previous = commit;
         const [time, stampMs] = [timeOf(commit), readStamp(record).timeOfDay.getTime()];
         if (time > end) return conclude(stampMs - time / 1000);
         highestMs = Math.max(highestMs, stampMs);

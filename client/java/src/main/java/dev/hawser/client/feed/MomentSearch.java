@@ -34,6 +34,9 @@ public final class MomentSearch {
 
     private long highestMicros;
 
+    /** Each group stamps its own part of a commit, and the first part's stamp is the commit's. */
+    private HistoryPosition endOfCommit = HistoryPosition.START;
+
     /** The time of the first commit that was stamped later. */
     private long firstLater = Long.MAX_VALUE;
 
@@ -62,6 +65,10 @@ public final class MomentSearch {
         }
         return feeds.page(pattern, after).thenCompose(page -> {
             for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
+                if (!record.position().isAfter(endOfCommit)) {
+                    continue;
+                }
+                endOfCommit = record.position().endOfCommit();
                 long time = record.position().time();
                 if (time > found.time()) {
                     return CompletableFuture.completedFuture(
