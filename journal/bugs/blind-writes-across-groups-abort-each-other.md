@@ -9,9 +9,9 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Cause.** An update, an append or a change of a list had an exclusive claim, since their order shows. A group that does not vote last holds that claim until the decision. With a contended key in each of two groups, one of them is always held, so the writers pass one at a time, and those that reach their deadline are aborted.
 
 **Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
-The last vote now goes to a group with a computed update or a change of a list, before one that only has appends.
+The last vote now goes to a group with a computed update or a change of a list, then to one with an update that only sets fields, and then to one with appends.
 
-**Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. No format has changed.
+**Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. A commit across groups that sets fields takes its votes in two steps, as one with a computed update did. No format has changed.
 
 **What is left.** Contended updates or lists in each of two groups. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 

@@ -10,7 +10,16 @@ Reports: K34. Harm: broken promise. State: open.
 
 **The argument, as a second reviewer checked it.** Let two halves of the stores each hold a group and a gateway, and lose all messages between them. To each half that looks like the loss of the other. If both commit, a commit that begins on one after a commit on the other has returned must get the higher time, and only clocks could see to that. So at most one half may go on, though both have a healthy group. That part holds.
 
-It does not show that *neither* may go on. Any quorums that meet would do, so with an even number of stores a tie could go to the half with a chosen store. If that store lay outside the larger zone, four stores in three zones would survive the loss of any zone. That needs no clock, but it changes the joint majorities of a changing set and the proof by which a starting store counts. It has not been tried.
+It does not show that *neither* may go on. Any quorums that meet would do, so with an even number of stores a tie could go to the half with a chosen store. If that store lay outside the larger zone, four stores in three zones would survive the loss of any zone. That needs no clock.
+
+**Why no tie is broken.** This was reasoned, and not built.
+
+- It cannot close this page. The half without the chosen store must still stop, though its group is healthy.
+- It is unsound with today's proof for a starting store. That store counts once the stores that are unheard or may have forgotten are at most half, since half is no quorum. With a tie-breaker they could be one. Of four stores A to D, let A and B be told a time and lose their disks. C and D, restarted beside a lost group, would count without it, and so would A after them.
+- A proof that allows for that is stricter, and stops clusters that start today. Of two stores, the chosen one would be a quorum alone, and after a restart could never learn the time from the other.
+- The store must be chosen by zones, change with them, and be logged in each version of the set, while servers of 0.4.0 still go by the old proof.
+
+So it would move the outage and not remove it. An odd number of stores has no tie.
 
 **Test.** `HalfOfTheStoresTest.aGroupThatHasLostNoReplicaCommits` is expected to fail.
 

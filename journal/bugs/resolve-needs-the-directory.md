@@ -21,6 +21,9 @@ A new cluster puts the directory and group 1 on the same stores, so losing those
 **What is left to try.** The directory is still needed in a cluster that has never had a share, and in two more cases in which the gateway cannot rule out an unknown group.
 One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number, or which has grown since a force of the directory, and may have given a group's number out twice.
 The directory could tell group 1 the true number afresh. It would first have to rule out every growth that group 1 has already answered for. We have not built that.
+It would not help while the growth is under way. The directory may then be merely cut off, and have added the group, where the id may have committed. The gateway gets the same messages if it has not.
+
+`locate` needs the directory too, as `list` does. It tells which share has a name now, and a deletion is aimed by its answer, so a gateway's copy will not do.
 
 **Cost.** Groups can be added only while group 1 has a leader, and that takes one repeat longer. A `resolve` without the directory begins after 0.2 s, and shuts the id as any other does.
 `FindCommit` between servers is new, `AskFenced` and `Fenced` have one more number, as has a group's checkpoint, and the logs of groups and of the directory each have a new command. Each gateway thread asks about 128 ids a tick at most, and only once the directory has been slow.

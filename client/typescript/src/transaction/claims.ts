@@ -1,4 +1,4 @@
-import { keyOfBytes, rangeOf, withPrefix } from '../kernel/keys.js';
+import { contains, type Key, keyOfBytes, rangeOf, withPrefix } from '../kernel/keys.js';
 import { Writer } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
 import { ListPart } from '../values/collection-keys.js';
@@ -22,6 +22,13 @@ export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
     })),
   ]);
 }
+
+export const claimsOn = (claims: readonly Claim[], share: number, key: Key): Claim[] =>
+  claims.filter((claim) => claim.share === share && contains(claim.span, key));
+
+/** Tells whether they are all adds or appends, of which any number can go at once. */
+export const commute = (claims: readonly Claim[]): boolean =>
+  claims.length > 0 && claims.every(({ mode }) => mode === 'commute');
 
 /**
  * Returns the first claims, without repeats: so many at most, and no more than one message can carry. They are never joined into

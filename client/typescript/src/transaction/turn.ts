@@ -1,4 +1,3 @@
-import { contains } from '../kernel/keys.js';
 import { type Refused, refused } from '../outcomes.js';
 import type { ShareKey } from '../shortcut/hot-keys.js';
 import { TUNING } from '../tuning.js';
@@ -6,7 +5,7 @@ import type { Attempt, Claim } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Calls } from './calls.js';
-import { claimsOf, firstDistinct } from './claims.js';
+import { claimsOf, claimsOn, commute, firstDistinct } from './claims.js';
 import type { Delivery } from './delivery.js';
 
 /** Any longer time is sent as this one. */
@@ -64,9 +63,11 @@ export class Turn {
   /** Takes the attempt that has lost, its size, and the key that it has lost on. */
   ask(lost: Attempt, bytes: number, { share, key }: ShareKey, runMs: number): void {
     const used = claimsOf(lost);
+    const onKey = claimsOn(used, share, key);
     // A turn holds off those who write what it reads. Without that, blind writes could keep the key marked for ever.
-    const blamed: Claim[] = share === 0 ? [] : [{ share, span: key, mode: 'read' }];
-    blamed.push(...used.filter((claim) => claim.share === share && contains(claim.span, key)));
+    // Adds and appends first try a turn that they can share, or each would make the next ones lose and ask for the same.
+    const sharesTurn = this.#turnsUsed === 0 && commute(onKey);
+    const blamed: Claim[] = share === 0 || sharesTurn ? onKey : [{ share, span: key, mode: 'read' }, ...onKey];
     const stillUsed = this.#lostOn.filter((claim) => lost.parts.some((part) => part.share === claim.share));
     // Each claim costs a leader time in which it does nothing else, so a vast turn is had only after smaller ones have failed.
     const most = TUNING.mostClaims * 2 ** this.#turnsUsed;

@@ -287,8 +287,12 @@ export class ScriptedGateway {
 
   /** Says that an attempt has lost on a slot of the yard. The reason is as on the wire, where 0 is a conflict. */
   deny(id: TransactionId, slot: string, rank: number, reason = 0, attempt = 1, share = 1): Promise<void> {
+    return this.denyKey(id, slotKey(slot), rank, reason, attempt, share);
+  }
+
+  denyKey(id: TransactionId, key: Change['key'], rank: number, reason = 0, attempt = 1, share = 1): Promise<void> {
     return this.#say(
-      writeId(new Writer().byte(9), id).varint(attempt).varint(rank).byte(reason).varint(share).key(slotKey(slot)),
+      writeId(new Writer().byte(9), id).varint(attempt).varint(rank).byte(reason).varint(share).key(key),
     );
   }
 

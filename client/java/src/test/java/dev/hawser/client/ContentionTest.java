@@ -311,8 +311,13 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void aBlockedAddAlsoClaimsARead() {
+    void anAddThatIsBlockedInItsTurnAlsoClaimsARead() {
         client.runAsync(tx -> Raw.writer(tx, "yard").write(new Change.Add(Key.of("slot"), 1)));
+        deny(submitted(), Denial.Reason.BLOCKED, 7);
+        ToGateway.AskTurn first = asked();
+        assertThat(first.claims()).containsExactly(new Claim(YARD, Key.of("slot"), Claim.Mode.COMMUTE));
+
+        gateway.send(grantOf(first));
         deny(submitted(), Denial.Reason.BLOCKED, 7);
 
         assertThat(asked().claims())

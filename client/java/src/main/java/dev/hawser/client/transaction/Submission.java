@@ -239,6 +239,17 @@ final class Submission {
         return keys.isEmpty() ? null : keys.get(0);
     }
 
+    /** Tells whether it only adds or appends at the key, as any number of attempts can do at once. */
+    boolean commutesAt(ShareKey target) {
+        return Claim.of(attempt).stream()
+                .filter(claim ->
+                        claim.share() == target.share.id() && claim.span().contains(target.key))
+                .map(Claim::mode)
+                .distinct()
+                .toList()
+                .equals(List.of(Claim.Mode.COMMUTE));
+    }
+
     /** Returns where the attempt was denied, or null if no key is to blame. */
     @Nullable
     ShareKey keyOf(Denial denial) {

@@ -29,6 +29,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     private static final int GUARDS = 16;
     private static final int COMPUTES = 32;
     private static final int APPENDS = 64;
+    private static final int SETS_FIELDS = 128;
 
     /** A part's row has its share, its traits, and where it starts. */
     private static final int ROW_LENGTH = 3;
@@ -109,6 +110,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
 
     public boolean writes(int part) {
         return (traits(part) & WRITES) != 0;
+    }
+
+    /** Tells whether it has an update that computes nothing. */
+    public boolean setsFields(int part) {
+        return (traits(part) & SETS_FIELDS) != 0;
     }
 
     public boolean appends(int part) {
@@ -209,7 +215,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
             switch (kind) {
                 case ChangeCursor.PUT -> fields(false);
                 case ChangeCursor.DELETE -> traits = 0;
-                case ChangeCursor.PATCH, Write.PATCH_IF_PRESENT, Write.REPLACE -> fields(true);
+                case ChangeCursor.PATCH, Write.REPLACE -> fields(true);
+                case Write.PATCH_IF_PRESENT -> {
+                    fields(true);
+                    traits |= SETS_FIELDS;
+                }
                 case ChangeCursor.ADD -> in.readSigned();
                 case Write.COMPUTE -> {
                     fields(true);

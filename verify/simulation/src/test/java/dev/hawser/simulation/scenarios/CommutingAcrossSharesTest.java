@@ -10,7 +10,11 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongBiFunction;
 import org.junit.jupiter.api.Test;
@@ -85,7 +89,7 @@ class CommutingAcrossSharesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"append, append", "append, update", "update, append", "append, place"})
+    @CsvSource({"append, append", "append, update", "update, append", "append, place", "append, set"})
     void appendsNeverLoseBesideABlindWriteInAnotherGroup(String first, String second) {
         assertThatAllCommitAtOnce(first, second);
     }
@@ -98,12 +102,37 @@ class CommutingAcrossSharesTest {
         assertThatAllCommitAtOnce("update", "update");
     }
 
+    @Test
+    void aReaderDoesNotMakeAddsGoOneAtATimeFromThenOn() {
+        story.cluster.network().setWeather(Weather.calm(3_000));
+        SimulatedClient reader = story.connect();
+        var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1));
+        List<CompletableFuture<Outcome<Void>>> calls = new ArrayList<>();
+        for (int i = 0; i < 200; i++) {
+            Writer writer = crowd.all.get(i % CROWD);
+            calls.add(writer.client
+                    .hawser()
+                    .runAsync(options, tx -> story.shares.forEach(share -> write("add", writer, share, tx))));
+            if (i % 50 == 20) {
+                calls.add(reader.hawser().runAsync(options, tx -> {
+                    reader.share("share1").counter("lifts").get(tx);
+                    reader.share("share1").queue("work", String.class).size(tx);
+                }));
+            }
+            story.passMillis(4);
+        }
+
+        assertThat(calls.stream().map(story::await)).allMatch(Outcome.Committed.class::isInstance);
+    }
+
     record Total(long lifts) {}
 
     private static void write(String how, Writer writer, String share, Transaction tx) {
         switch (how) {
             case "append" -> writer.share(share).queue("work", String.class).append(tx, "lift");
+            case "add" -> writer.share(share).counter("lifts").add(tx, 1);
             case "place" -> writer.share(share).list("jobs", String.class).append(tx, writer.client.name(), "lift");
+            case "set" -> writer.share(share).map("totals", Total.class).update(tx, "all", Update.set("lifts", 1L));
             default -> writer.share(share).map("totals", Total.class).update(tx, "all", Update.add("lifts", 1));
         }
     }

@@ -180,11 +180,14 @@ final class Split {
     }
 
     /**
-     * Picks the group that votes after all the others, or 0 for none. The last voter needs no marks. Places in a list and computed updates
+     * Picks the group that votes after all the others, or 0 for none. The last voter needs no marks. Places in a list and updates
      * cannot share one, so their writers would otherwise go one at a time. Appends can, but their marks keep the queue's takers waiting.
      */
     private int lastVoter() {
         int exclusive = lowestGroupWith(part -> parts.changesAList(part) || parts.computes(part));
+        if (exclusive == 0) {
+            exclusive = lowestGroupWith(parts::setsFields);
+        }
         return exclusive != 0 ? exclusive : lowestGroupWith(parts::appends);
     }
 
