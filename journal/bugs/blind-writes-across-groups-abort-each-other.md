@@ -11,10 +11,12 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
 The last vote now goes to a group with a computed update or a change of a list, then to one with an update that only sets fields, and then to one with appends.
 
+With that alone the tester's script still had 365 aborts in 21,000 calls, on a busy machine. A group that waits too long for the other's vote prepares the update, and those that met its mark then took their turns one at a time. So the first turn of a call that only updates is now one that others can share, in both clients.
+
 **Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. A commit across groups that sets fields takes its votes in two steps, as one with a computed update did. No format has changed.
 
 **What is left.** Contended updates or lists in each of two groups. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 
-**Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` failed before the fix. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
+**Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` and `updatesThatHaveMetAMarkGoOnTogether` failed before their fixes. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
 
 **For users.** Transactions that update the same objects or lists in each of two groups pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.

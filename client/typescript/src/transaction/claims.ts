@@ -9,6 +9,7 @@ const MAX_BYTES = 32 << 20;
 const MAX_CLAIMS = 250_000;
 /** The most that a claim takes on the wire, beside its keys. */
 const CLAIM_BYTES = 12;
+const UPDATES: readonly Write['kind'][] = ['patchIfPresent', 'compute', 'add', 'append', 'place', 'unplace'];
 
 /** Returns all that the attempt uses. */
 export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
@@ -21,6 +22,19 @@ export function claimsOf({ parts, snapshot }: Attempt): Claim[] {
       mode: write.kind === 'add' || write.kind === 'append' ? 'commute' : 'write',
     })),
   ]);
+}
+
+/**
+ * Returns the claims for the first turn of an attempt. Updates leave no marks where their group votes last. So all that read nothing, and
+ * have met a mark, can go on together once it has gone.
+ */
+export function firstClaimsOf(attempt: Attempt): Claim[] {
+  const onlyUpdates = attempt.parts.every(
+    ({ reads, writes }) => reads.length === 0 && writes.every(({ kind }) => UPDATES.includes(kind)),
+  );
+  return claimsOf(attempt).map((claim) =>
+    onlyUpdates && claim.mode === 'write' ? { ...claim, mode: 'commute' } : claim,
+  );
 }
 
 export const claimsOn = (claims: readonly Claim[], share: number, key: Key): Claim[] =>

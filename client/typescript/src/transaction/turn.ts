@@ -5,7 +5,7 @@ import type { Attempt, Claim } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Calls } from './calls.js';
-import { claimsOf, claimsOn, commute, firstDistinct } from './claims.js';
+import { claimsOf, claimsOn, commute, firstClaimsOf, firstDistinct } from './claims.js';
 import type { Delivery } from './delivery.js';
 
 /** Any longer time is sent as this one. */
@@ -62,7 +62,7 @@ export class Turn {
 
   /** Takes the attempt that has lost, its size, and the key that it has lost on. */
   ask(lost: Attempt, bytes: number, { share, key }: ShareKey, runMs: number): void {
-    const used = claimsOf(lost);
+    const used = this.#turnsUsed === 0 ? firstClaimsOf(lost) : claimsOf(lost);
     const onKey = claimsOn(used, share, key);
     // A turn holds off those who write what it reads. Without that, blind writes could keep the key marked for ever.
     // Adds and appends first try a turn that they can share, or each would make the next ones lose and ask for the same.

@@ -15,6 +15,7 @@ import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
@@ -239,15 +240,13 @@ final class Submission {
         return keys.isEmpty() ? null : keys.get(0);
     }
 
-    /** Tells whether it only adds or appends at the key, as any number of attempts can do at once. */
-    boolean commutesAt(ShareKey target) {
-        return Claim.of(attempt).stream()
-                .filter(claim ->
-                        claim.share() == target.share.id() && claim.span().contains(target.key))
-                .map(Claim::mode)
-                .distinct()
-                .toList()
-                .equals(List.of(Claim.Mode.COMMUTE));
+    /** Tells whether it reads nothing, and only updates, adds, appends or places. Any number of those can go at once. */
+    boolean onlyUpdates() {
+        return attempt.parts().stream()
+                .allMatch(part -> part.reads().isEmpty()
+                        && part.writes().stream()
+                                .noneMatch(write -> write instanceof Write.Replace
+                                        || (write instanceof Change && !(write instanceof Change.Add))));
     }
 
     /** Returns where the attempt was denied, or null if no key is to blame. */

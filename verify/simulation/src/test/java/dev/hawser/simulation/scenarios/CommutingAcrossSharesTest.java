@@ -125,6 +125,24 @@ class CommutingAcrossSharesTest {
         assertThat(calls.stream().map(story::await)).allMatch(Outcome.Committed.class::isInstance);
     }
 
+    /** A group that has waited in vain for the other's vote prepares the update, and its mark blocks the crowd. */
+    @Test
+    void updatesThatHaveMetAMarkGoOnTogether() {
+        putTotals();
+        story.cluster.network().setWeather(Weather.calm(10_000));
+        story.leaderOf("share1").process().pause(Micros.ofMillis(300));
+        var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(1_500));
+
+        var outcomes = crowd.all.stream()
+                .map(writer -> writer.client.hawser().runAsync(options, tx -> {
+                    write("update", writer, "share0", tx);
+                    write("append", writer, "share1", tx);
+                }))
+                .toList();
+
+        assertThat(outcomes.stream().map(story::await)).allMatch(Outcome.Committed.class::isInstance);
+    }
+
     record Total(long lifts) {}
 
     private static void write(String how, Writer writer, String share, Transaction tx) {
@@ -137,13 +155,17 @@ class CommutingAcrossSharesTest {
         }
     }
 
-    private void assertThatAllCommitAtOnce(String first, String second) {
+    private void putTotals() {
         Writer founder = crowd.all.get(0);
         story.await(founder.client
                 .hawser()
                 .runAsync(tx -> story.shares.forEach(
                         share -> founder.share(share).map("totals", Total.class).put(tx, "all", new Total(0)))));
         story.passMillis(500);
+    }
+
+    private void assertThatAllCommitAtOnce(String first, String second) {
+        putTotals();
         var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(100));
 
         var outcomes = crowd.all.stream()
