@@ -8,7 +8,7 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Cause.** `Voter.onReadOnly` answered with the time of the attempt's snapshot.
 
-**Fix.** An attempt that only reads waits for a time round, as any other does. The gateway names the next time in its `Check`. Each group stamps the batch that proves its lead with that time or a later one, and then validates. Reads that are current then hold from the snapshot through that time, so the group votes with it. Without rounds, the sole group takes the time after its last.
+**Fix.** An attempt that only reads waits for a time round, as any other does. The gateway names the next time in its `Check`. Each group stamps the batch that proves its lead with that time or a later one, and then validates. Reads that are current then hold from the snapshot through that time, so the group votes with it. A group that votes alone also goes beyond its own last time. At first it did so only without rounds, and a harsh seed found a read that had too early a time.
 
 - Groups cannot vote with their own last times. The gateway takes the highest, at which the reads in another group may no longer hold. For the same reason it ignores a late yes that names another time.
 - A group turns back a check whose round was in an older set of stores.

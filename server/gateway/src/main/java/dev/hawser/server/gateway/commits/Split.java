@@ -125,7 +125,7 @@ final class Split {
                 return new ToGroup.Check(lane, own, movedInto(group));
             }
             return new ToGroup.Check(
-                    lane, own, movedInto(group), new ToGroup.Check.Order(timeOfReads(after), after.storeSet()));
+                    lane, own, movedInto(group), new ToGroup.Check.Order(after.time() + 1, after.storeSet(), isAlone));
         }
         return new ToGroup.Validate(
                 lane,
@@ -136,11 +136,6 @@ final class Split {
                 after.time(),
                 after.storeSet(),
                 author);
-    }
-
-    /** Returns the {@link ToGroup.Check.Order#time} for an attempt that only reads. Without time rounds, only its group knows the time. */
-    long timeOfReads(TimeRounds.Learned after) {
-        return after.time() == 0 && groups.size() == 1 ? ToGroup.Check.Order.GROUPS_OWN : after.time() + 1;
     }
 
     private boolean hasWorkFor(int group) {

@@ -203,8 +203,7 @@ final class AttemptScheduler implements Bundles.Host {
             answer.accept(Voter.onReadOnlyOfOldRound());
             return;
         }
-        long time =
-                order == null ? 0 : order.time() == ToGroup.Check.Order.GROUPS_OWN ? state.last() + 1 : order.time();
+        long time = order == null ? 0 : Math.max(order.time(), order.isAlone() ? state.last() + 1 : 0);
         check(new Check(lane, id, 0), attempt, message.movedIn(), time, answer);
     }
 
