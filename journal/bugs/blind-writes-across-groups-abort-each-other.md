@@ -15,8 +15,10 @@ With that alone the tester's script still had 365 aborts in 21,000 calls, on a b
 
 **Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. A commit across groups that sets fields takes its votes in two steps, as one with a computed update did. No format has changed.
 
-**What is left.** Contended updates or lists in each of two groups. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
+**What is left.** The script still shows the bug on a saturated machine, with 228 aborts in 18,000 calls. The likely cause is that votes there are always late, so the last voter keeps leaving marks.
+
+Contended updates or lists in each of two groups also remain. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 
 **Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` and `updatesThatHaveMetAMarkGoOnTogether` failed before their fixes. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
 
-**For users.** Transactions that update the same objects or lists in each of two groups pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.
+**For users.** Transactions that update the same objects or lists in each of two groups, or in one while another is overloaded, pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.
