@@ -16,3 +16,5 @@ A first version never took another's unless all seeds were heard to be empty, an
 **Test.** `HeartbeatsTest`, and `NettyMeshTest.aServerWithoutAClusterKeepsTheAddressOfASeedWhoseIdAnotherClusterHasToo`. All failed before the fix.
 
 **Review.** A tester repeated the first case on real servers, and all six empty starts joined the right cluster. So did four beside old servers that had the seeds' ids. But an empty server took two clusters' servers of one id for twins, and had one of them end. If that id was none of its seeds, it was the live cluster's server that ended, in 2 of 22 starts. That is [mended](two-clusters-servers-pass-for-twins.md).
+
+The wait of 1.5 s [was too short](an-empty-server-joins-a-stranger-while-its-seeds-are-down.md), and the first version is now the rule.

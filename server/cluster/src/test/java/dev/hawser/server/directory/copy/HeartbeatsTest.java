@@ -45,6 +45,7 @@ class HeartbeatsTest {
                 List.of(1, 2, 3),
                 () -> new Heartbeats.Fitness(
                         true, List.of(), false, 0, Heap.Level.ROOMY, List.of(), Room.BOUNDLESS, 0));
+        heartbeats.start();
     }
 
     @AfterEach
@@ -62,16 +63,42 @@ class HeartbeatsTest {
     }
 
     @Test
-    void itTakesAnyOnceNoSeedHasOfferedOneForAsLongAsMakesAServerCountAsDown() {
-        hear(4, ITS_CLUSTER);
-        hear(1, NO_CLUSTER);
-        assertThat(asked).isEmpty();
+    void itWaitsForASeedThatIsDownHoweverLongAnotherServerGreetsIt() {
+        for (int round = 0; round < 60; round++) {
+            greet(3, NO_CLUSTER);
+            hear(4, OLD_CLUSTER);
+        }
+        hear(1, ITS_CLUSTER);
 
-        hear(4, ITS_CLUSTER);
+        assertThat(asked).containsExactly(1);
+    }
+
+    @Test
+    void alsoForOneThatWasEmptyAndHasBeenStoppedToFoundTheCluster() {
+        hear(1, NO_CLUSTER);
+        loop.passMillis(2_000);
+
+        itWaitsForASeedThatIsDownHoweverLongAnotherServerGreetsIt();
+    }
+
+    @Test
+    void itTakesAnyOnceAllSeedsHaveBeenEmptyForAsLongAsMakesAServerCountAsDown() {
+        for (int round = 0; round < 3; round++) {
+            assertThat(asked).isEmpty();
+            greet(1, NO_CLUSTER);
+            greet(3, NO_CLUSTER);
+            hear(4, ITS_CLUSTER);
+        }
+
         assertThat(asked).containsExactly(4);
     }
 
     private void hear(int server, long cluster) {
+        greet(server, cluster);
+        loop.passMillis(1_000);
+    }
+
+    private void greet(int server, long cluster) {
         long version = cluster == NO_CLUSTER ? 0 : 5;
         heartbeats.onAlive(
                 server,
@@ -88,7 +115,6 @@ class HeartbeatsTest {
                         0,
                         Room.BOUNDLESS,
                         0));
-        loop.passMillis(1_000);
     }
 
     private final class ListeningMesh implements Mesh {
