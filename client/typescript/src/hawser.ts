@@ -379,6 +379,16 @@ export class Hawser extends Handle {
    * A share that has been opened, also again after a close, comes with all its objects as added.
    */
   watch(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
+    const unsubscribe = this.watchWithoutKeepingRanges(watcher);
+    this.#engine.openings.watchers.add(unsubscribe);
+    return () => {
+      this.#engine.openings.watchers.delete(unsubscribe);
+      unsubscribe();
+    };
+  }
+
+  /** @internal It suits a watcher that keeps no copy of its own. */
+  watchWithoutKeepingRanges(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
     let seen = this.snapshot();
     let lastSeen = new Map<string, ShareCopy>();
     const tell = (after: Snapshot) => {

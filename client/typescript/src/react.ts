@@ -81,7 +81,7 @@ export function useShare(name: string, { create = false, ranges }: ShareOptions 
   const open = async () =>
     hawser.holdAgain(name, ranges) ?? (create ? hawser.create(name) : hawser.open(name, { ranges }));
   const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)], closeSoon);
-  const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
+  const subscribe = useCallback((onChange: () => void) => hawser.watchWithoutKeepingRanges(onChange), [hawser]);
   const isDeleted = () => value?.isDeleted;
   if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);
   if (error) throw error;
@@ -171,7 +171,7 @@ export function usePresence<K, V>(
 
 /** Returns the names of the open shares that are out of the view, because their group is down or cannot be reached. */
 export function useUnavailableShares(hawser: Hawser): readonly string[] {
-  const subscribe = useCallback((onChange: () => void) => hawser.watch(onChange), [hawser]);
+  const subscribe = useCallback((onChange: () => void) => hawser.watchWithoutKeepingRanges(onChange), [hawser]);
   const read = () => JSON.stringify(hawser.snapshot().unavailableShares);
   const names = useSyncExternalStore(subscribe, read, read);
   return useMemo(() => JSON.parse(names), [names]);

@@ -23,7 +23,7 @@ async function yard(name: string) {
       for (let key = 0; key < 1000; key++) slots.put(tx, key, letter.repeat(1000));
     });
   await fill('a');
-  return { slots, fill };
+  return { slots, fill, office };
 }
 
 test('only the range is downloaded and kept up to date, also in the next session', async () => {
@@ -127,7 +127,7 @@ test('the copy follows its handles, and a watcher hears of no deletion', async (
   const { slots } = await yard('ranges/handles');
   const page = await cluster.connect();
   const changed: number[] = [];
-  page.watch((_, changes) => void changed.push(...slots.changedKeys(changes)));
+  const unsubscribe = page.watch((_, changes) => void changed.push(...slots.changedKeys(changes)));
 
   const [first] = await Promise.all([page.open('ranges/handles', rows(0, 2)), page.open('ranges/handles', rows(2, 4))]);
   expect(slots.scan(page.snapshot(), { from: 0, to: 4 }).size).toBe(4);
@@ -135,9 +135,29 @@ test('the copy follows its handles, and a watcher hears of no deletion', async (
   await page.open('ranges/handles', rows(4, 6));
 
   await vi.waitFor(() => expect(changed).toEqual([0, 1, 2, 3, 4, 5]));
+  unsubscribe();
+  await page.open('ranges/handles', rows(6, 8));
   expect(() => slots.get(page.snapshot(), 1)).toThrow(RangeNotOpenError);
   await page.open('ranges/handles');
   expect(slots.size(page.snapshot())).toBe(1000);
+});
+
+test("a watcher's own copy has no container twice after its range was closed and opened again", async () => {
+  const { slots, office } = await yard('ranges/mirror');
+  const page = await cluster.connect();
+  const own = new Set<number>();
+  page.watch((now, changes) => {
+    for (const key of slots.changedKeys(changes)) own[slots.has(now, key) ? 'add' : 'delete'](key);
+  });
+  const first = await page.open(slots.share, rows(0, 2));
+  await page.open(slots.share, rows(-2, 0));
+  first.close();
+  await page.open(slots.share, rows(4, 6));
+
+  await office.transact((tx) => slots.moveTo(tx, 1, slots, -1));
+  await page.open(slots.share, rows(0, 2));
+
+  await expect.poll(() => own).toEqual(new Set([-1, 0, 4, 5]));
 });
 
 test('a copy outlasts a replacement that breaks off, and the next one brings its doubts', async () => {

@@ -57,6 +57,8 @@ interface Opening {
  */
 export class Openings {
   readonly narrowings: Narrowings;
+  /** No range is dropped while there are any. They cannot be told of that, so their own copies would keep what has gone. */
+  readonly watchers = new Set<object>();
   readonly #waiting = new Set<Opening>();
   readonly #askedFor = new Set<string>();
   /** The handles on each share that have been given out and not closed. */
@@ -267,10 +269,11 @@ export class Openings {
       const askers = [...this.#waiting].filter(({ names }) => names.includes(name));
       const wanted = KeyRanges.union([...askers, ...(this.#users.get(name) ?? [])].map(({ ranges }) => ranges));
       // The old copy must stay current until the new one is whole.
-      this.narrowings.set(name, KeyRanges.union([wanted, copy.ranges]));
+      const both = KeyRanges.union([wanted, copy.ranges]);
+      this.narrowings.set(name, both);
       const isWanted = () => this.#waiting.has(opening) && !this.connection.isUnavailable(copy.id);
       this.#reopen([{ copy, view: 0 }], isWanted, (_, failure) => {
-        if (!failure) return this.views.replace(copy, wanted);
+        if (!failure) return this.views.replace(copy, this.watchers.size > 0 ? both : wanted);
         this.narrowings.set(name, copy.ranges);
         if (isWanted()) opening.end(failure);
       });

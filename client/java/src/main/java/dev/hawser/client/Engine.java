@@ -77,9 +77,9 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         views = new Views(loop, connection, inbox, settings.executor(), this);
         intake = new Intake(views, connection, this::isOpening);
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
-        watchers = new Watchers(inbox);
+        watchers = new Watchers(inbox, views::isDroppingRanges);
         requests = new Requests(loop, connection);
-        openings = new Openings(loop, requests, views, intake::tellMainSession, connection);
+        openings = new Openings(loop, requests, views, intake::tellMainSession, connection, watchers::haveAnyOfChanges);
         outages =
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
@@ -279,7 +279,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
 
     @Override
     public void onTick() {
-        watchers.retryRejected();
+        watchers.onTick();
         views.onTick();
         leases.onTick();
     }

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -59,12 +60,20 @@ public final class Openings {
     private final Views views;
     private final Runnable beforeAsking;
     private final Connection connection;
+    private final BooleanSupplier isWatched;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
     private boolean downloading;
     private long downloadBeganMicros;
 
-    public Openings(Loop loop, Requests requests, Views views, Runnable beforeAsking, Connection connection) {
+    public Openings(
+            Loop loop,
+            Requests requests,
+            Views views,
+            Runnable beforeAsking,
+            Connection connection,
+            BooleanSupplier isWatched) {
+        this.isWatched = isWatched;
         this.loop = loop;
         this.requests = requests;
         this.views = views;
@@ -243,7 +252,10 @@ public final class Openings {
                 fail(opening, Problems.toException(problem));
             }
         };
-        reopen(List.of(share), emptied -> 0, back -> views.replace(back, wanted), onFailure)
+        // A watcher cannot be told that it will hear no more of a key, so its own copy would keep what has gone.
+        Consumer<LiveShare> replace =
+                back -> views.replace(back, isWatched.getAsBoolean() ? wanted.union(back.ranges) : wanted);
+        reopen(List.of(share), emptied -> 0, replace, onFailure)
                 .retryOnlyWhile(() -> waiting.contains(opening) && !connection.isUnavailable(share.handle.id()));
     }
 

@@ -507,6 +507,14 @@ public final class Views {
                 && !share.mayChangeRanges();
     }
 
+    /** Tells whether the latest view has ranges that a copy which is about to follow lacks. */
+    public boolean isDroppingRanges() {
+        return byId.values().stream().anyMatch(share -> {
+            ShareCopy shown = latest.find(share.name);
+            return shown != null && !share.ranges.covers(shown.ranges());
+        });
+    }
+
     /** The gateway can now be told the forms of the ranges too. */
     public void onSwitched() {
         narrowings.sendAll();

@@ -73,4 +73,8 @@ abstract class Notifier implements Subscription {
         closed = true;
         onClose.accept(this);
     }
+
+    final boolean isClosed() {
+        return closed;
+    }
 }

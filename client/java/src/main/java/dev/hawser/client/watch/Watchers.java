@@ -10,6 +10,7 @@ import dev.hawser.client.view.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 public final class Watchers {
     private final Inbox inbox;
     private final List<ChangeNotifier> ofChanges = new ArrayList<>();
+    private final List<Runnable> starts = new ArrayList<>();
+    private final BooleanSupplier isDroppingRanges;
     private final List<StateNotifier> ofState = new ArrayList<>();
     private final LiveQueries queries;
     private volatile boolean changesEnded;
 
-    public Watchers(Inbox inbox) {
+    public Watchers(Inbox inbox, BooleanSupplier isDroppingRanges) {
+        this.isDroppingRanges = isDroppingRanges;
         this.inbox = inbox;
         queries = new LiveQueries(inbox, () -> changesEnded);
     }
@@ -32,10 +36,26 @@ public final class Watchers {
     public Subscription watch(Executor executor, Watcher watcher, Supplier<View> latest) {
         var notifier = new ChangeNotifier(executor, watcher, () -> changesEnded, this::onClose);
         inbox.post(() -> {
-            ofChanges.add(notifier);
-            notifier.start(latest.get());
+            starts.add(() -> {
+                if (!notifier.isClosed()) {
+                    ofChanges.add(notifier);
+                    notifier.start(latest.get());
+                }
+            });
+            startThoseWaiting();
         });
         return notifier;
+    }
+
+    /** A watcher must not be given keys that are on their way out of the copy, as it would never hear of their changes. */
+    private void startThoseWaiting() {
+        while (!starts.isEmpty() && !isDroppingRanges.getAsBoolean()) {
+            starts.remove(0).run();
+        }
+    }
+
+    public boolean haveAnyOfChanges() {
+        return !ofChanges.isEmpty() || !starts.isEmpty();
     }
 
     /** Any thread may call it. */
@@ -73,6 +93,7 @@ public final class Watchers {
         for (ChangeNotifier notifier : ofChanges) {
             notifier.offer(view, trail);
         }
+        startThoseWaiting();
     }
 
     public void onSharesDeleted(View view) {
@@ -88,8 +109,9 @@ public final class Watchers {
         }
     }
 
-    /** Sets out again with the news that an executor has rejected. */
-    public void retryRejected() {
+    /** Starts those that can now start, and sets out again with the news that an executor has rejected. */
+    public void onTick() {
+        startThoseWaiting();
         ofChanges.forEach(Notifier::wake);
         ofState.forEach(Notifier::wake);
         queries.retryRejected();

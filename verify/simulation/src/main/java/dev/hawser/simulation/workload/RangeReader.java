@@ -7,6 +7,7 @@ import dev.hawser.Range;
 import dev.hawser.RangeNotOpenException;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -25,6 +26,8 @@ import java.util.Map;
 final class RangeReader {
     private static final int MAX_HOLDS = 5;
     private static final int MAX_IN_FLIGHT = 4;
+    private static final long WATCH_MICROS = 2_000_000;
+    private static final long PAUSE_MICROS = 1_000_000;
     private static final String IN_DOUBT = "in doubt";
     private static final String NOT_OPEN = "not open";
 
@@ -46,8 +49,16 @@ final class RangeReader {
     }
 
     void start() {
-        client.hawser().watch(client.loop(), (snapshot, changes) -> client.guarded(() -> check(snapshot, changes)));
+        watch();
         client.loop().execute(this::act);
+    }
+
+    /** It pauses now and then, as ranges are dropped only while nobody watches. */
+    private void watch() {
+        Subscription watcher = client.hawser()
+                .watch(client.loop(), (snapshot, changes) -> client.guarded(() -> check(snapshot, changes)));
+        client.loop().schedule(WATCH_MICROS, watcher::close);
+        client.loop().schedule(WATCH_MICROS + PAUSE_MICROS, this::watch);
     }
 
     private void act() {
@@ -121,10 +132,11 @@ final class RangeReader {
                         () -> client + " has lost some of " + hold);
             }
         }
+        checkCells(snapshot);
         audit.view(client, snapshot, askedNanos, audit.lists().inUse(sharesWithLists(available)), List.of());
     }
 
-    /** Each cell must be as the model has it. The changes must lead to it from the last snapshot, and name no cell that is not open. */
+    /** Each cell must be as the model has it. The changes must lead to it from the last snapshot, name no cell that is not open, and lose none. */
     private void check(Snapshot snapshot, Changes changes) {
         for (String share : snapshot.shares()) {
             Map<Integer, String> told = new HashMap<>();
@@ -137,11 +149,21 @@ final class RangeReader {
                 String now = read(snapshot, share, cell);
                 String before = changes.before().holds(share) ? read(changes.before(), share, cell) : now;
                 String expected =
-                        told.getOrDefault(cell, now.equals(NOT_OPEN) ? now : before.equals(NOT_OPEN) ? "null" : before);
+                        told.getOrDefault(cell, before.equals(NOT_OPEN) && !now.equals(NOT_OPEN) ? "null" : before);
                 Violation.require(
                         now.equals(expected),
                         () -> "%s has %s/%d as %s at %d, but its changes give %s"
                                 .formatted(client, share, cell, now, snapshot.time(), expected));
+            }
+        }
+        checkCells(snapshot);
+    }
+
+    private void checkCells(Snapshot snapshot) {
+        for (String share : snapshot.shares()) {
+            for (int key = 0; key < MapSubject.KEYS; key++) {
+                int cell = key;
+                String now = read(snapshot, share, cell);
                 if (!now.equals(NOT_OPEN) && !now.equals(IN_DOUBT)) {
                     audit.model()
                             .viewed(

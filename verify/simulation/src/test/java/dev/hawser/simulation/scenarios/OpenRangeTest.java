@@ -11,6 +11,7 @@ import dev.hawser.RangeNotOpenException;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
+import dev.hawser.Subscription;
 import dev.hawser.Transaction;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
@@ -21,7 +22,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -171,9 +174,56 @@ class OpenRangeTest {
         story.passMillis(100);
 
         assertThat(changed).containsExactly(2, 3, 4, 5);
-        assertThatThrownBy(() -> slots.get(now(), 1)).isInstanceOf(RangeNotOpenException.class);
         story.await(console.open(List.of("share0")));
         assertThat(slots.size(now())).isEqualTo(SLOTS);
+    }
+
+    @Test
+    void aRangeWithoutAHandleIsDroppedOnceNobodyWatches() {
+        Share first = open(0, 2);
+        open(2, 4);
+        first.close();
+        mirror(new TreeMap<>()).close();
+
+        open(4, 6);
+
+        assertThatThrownBy(() -> slots.get(now(), 1)).isInstanceOf(RangeNotOpenException.class);
+    }
+
+    @Test
+    void aWatchersOwnCopyHasNoContainerTwiceAfterItsRangeWasClosedAndOpenedAgain() {
+        Share first = open(0, 2);
+        open(-2, 0);
+        Map<Integer, String> own = new TreeMap<>();
+        mirror(own);
+        first.close();
+        open(4, 6);
+
+        run(office, tx -> slots.moveTo(tx, 1, slots, -1));
+        open(0, 2);
+        story.passMillis(100);
+
+        assertThat(own.keySet()).containsExactly(-1, 0, 4, 5);
+    }
+
+    @Test
+    void norIfTheWatcherBeganWhileThatRangeWasBeingDropped() {
+        Share first = open(0, 2);
+        open(-2, 0);
+        first.close();
+        story.cluster.links().throttle(console.name(), 100_000);
+        var opening = console.hawser().openAsync("share0", Range.of("slots", 100, 200));
+        story.passMillis(400);
+        assertThat(opening).isNotDone();
+        var own = new TreeMap<Integer, String>();
+        mirror(own);
+        story.await(opening);
+
+        run(office, tx -> slots.moveTo(tx, 1, slots, -1));
+        open(0, 2);
+        story.passMillis(100);
+
+        assertThat(own.headMap(100).keySet()).containsExactly(-1, 0);
     }
 
     @Test
@@ -251,6 +301,14 @@ class OpenRangeTest {
         story.passMillis(100);
         changed.clear();
         return changed;
+    }
+
+    private Subscription mirror(Map<Integer, String> own) {
+        return console.hawser()
+                .watch(
+                        console.loop(),
+                        (snapshot, changes) -> slots.changes(changes)
+                                .forEach(change -> own.compute(change.key(), (key, old) -> change.after())));
     }
 
     private Snapshot now() {
