@@ -155,6 +155,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [checking-the-promises-again](checking-the-promises-again.md) | Which of them does it keep after the second set of fixes, and what did those break? |
 | [checking-the-promises-a-third-time](checking-the-promises-a-third-time.md) | Which of them does it keep before and amid the third set of fixes? |
 | [checking-the-promises-4](checking-the-promises-4.md) | Which of them does it keep before and amid the last set of fixes? |
+| [limits-of-the-promises](limits-of-the-promises.md) | Which limits in the manual are bugs, and which old code must stay? |
 | [last-seeds](last-seeds.md) | Do new seeds still find bugs after all the fixes? |
 | [checking-the-promises-5](checking-the-promises-5.md) | Which of them does it keep near the end of the fixes, also through faults that last for minutes? |
 | [checking-the-promises-6](checking-the-promises-6.md) | Does 0.4.0 keep them, with its recovery, its set of stores, its witnesses and its log of effects? |

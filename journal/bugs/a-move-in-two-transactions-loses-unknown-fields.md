@@ -24,3 +24,5 @@ Reports: K7. Harm: lost data. State: partly fixed.
 **Cost.** A weak reference for each traced field of a record that is read with unknown fields.
 
 **Test.** In `UnknownFieldsTest`, `aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal` passes, and `aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows` is expected to fail. So is "a box that one run has taken cannot be rebuilt by the next" in `edits.test.ts`.
+
+**Review** of the argument, by a reader who did not write it. It holds. The move and the pair of an honest delete and an honest put send the same requests to the same state, so every rule treats them alike. It shows that no rule refuses only the move, and not that the loss cannot be stopped: throwing at the delete stops it, and breaks every older consumer.

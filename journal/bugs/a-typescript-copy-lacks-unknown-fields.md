@@ -27,3 +27,5 @@ Reports: K6. Harm: lost data. State: partly fixed.
 **Cost.** Without a shape, a line that repeats a field of a record [is refused](typescript-without-a-shape-refuses-one-version.md) if its transaction only reads that record, or if the log is a map or list. The changelog has the step.
 
 **Test.** In `edits.test.ts`, "a copy that gains a field in another collection is refused" passes. "So is a copy of what an earlier snapshot has shown" and "so is one in a queue beside an edit of its original" are expected to fail. `old-programs.test.ts` draws the first case too.
+
+**Review** of what is left, by a reader who did not write it. The first argument holds, with a shape too, since equal strings and numbers cannot be told apart. The second case could be refused, but only together with the edit and its line in a log, which make the same calls. In neither case does the write remove a stored field.

@@ -120,3 +120,14 @@ test.for<[string, number, () => ReturnType<typeof http>]>([
 
   expect(await send()).toEqual({ status, body: { error: expect.stringContaining(words) } });
 });
+
+// journal/bugs/an-http-put-drops-unknown-fields.md
+test.fails('a put that lacks a stored field keeps it, or is refused', async () => {
+  const hawser = await cluster.connect();
+  const boxes = (await hawser.create('http/unknown')).map('boxes');
+  await hawser.transact((tx) => boxes.put(tx, 'a', { number: 'A', kg: 1, hazard: 'explosive' }));
+
+  await put(boxes.share, 'a', { number: 'A', kg: 2 });
+
+  expect(await hawser.transact((tx) => boxes.get(tx, 'a'))).toHaveProperty('hazard');
+});

@@ -162,6 +162,7 @@ class CsvTest {
             int[] scales = {random.nextInt(5), random.nextInt(5)};
             String format = random.nextBoolean() ? "%,." : "%.";
             List<List<BigDecimal>> numbers = new ArrayList<>();
+            List<String> cells = new ArrayList<>();
             List<String> codes = new ArrayList<>();
             var table = new StringBuilder(String.join(separator, "key", "code", "x", "y"));
             for (int row = 0, rows = 1 + random.nextInt(4); row < rows; row++) {
@@ -174,12 +175,15 @@ class CsvTest {
                 table.append("~k").append(row).append(separator).append(codes.get(row));
                 for (BigDecimal number : numbers.get(row)) {
                     String cell = String.format(locale, format + number.scale() + "f", number);
+                    cells.add(cell);
                     table.append(separator).append(cell.contains(separator) ? '"' + cell + '"' : cell);
                 }
             }
             String told;
+            List<JsonNode> withoutOptions = List.of();
             try {
                 told = open("t.csv", table.toString(), null).describe();
+                withoutOptions = read("t.csv", table.toString(), null);
             } catch (IllegalArgumentException doubt) {
                 told = doubt.toString();
             }
@@ -195,6 +199,14 @@ class CsvTest {
                 assertThat(value.path("code").textValue()).as("%s", table).isEqualTo(codes.get(row));
                 assertThatItKeeps(numbers.get(row).get(0), value.path("x"), table);
                 assertThatItKeeps(numbers.get(row).get(1), value.path("y"), table);
+            }
+            for (int i = 0; i < 2 * withoutOptions.size(); i++) {
+                JsonNode value = withoutOptions.get(i / 2).path("value").path(i % 2 == 0 ? "x" : "y");
+                if (value.isTextual()) {
+                    assertThat(value.textValue()).as("%s", table).isEqualTo(cells.get(i));
+                } else {
+                    assertThatItKeeps(numbers.get(i / 2).get(i % 2), value, table);
+                }
             }
         }
         assertThat(inDoubt).isBetween(1, tables / 4);

@@ -69,11 +69,13 @@ public final class Recovery {
      * to arrive in. So until the given time, one refusal for a silent group is right.
      */
     private Job commitEverything(SimulatedClient auditor, long allHeardAtMicros) {
+        long dueMicros = stage.timeline().nowMicros() + Stage.RECOVERY_MICROS;
         Job job = audit.start(auditor, touchEverything(), TransactionOptions.DEFAULT);
         cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " commits");
         if (job.hasOutlivedItsId()) {
             // A tiny retention may be shorter than the time that recovery is allowed.
-            return audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
+            return audit.commit(
+                    auditor, touchEverything(), dueMicros - stage.timeline().nowMicros());
         }
         long untilHeardMicros = allHeardAtMicros - stage.timeline().nowMicros();
         if (untilHeardMicros > 0

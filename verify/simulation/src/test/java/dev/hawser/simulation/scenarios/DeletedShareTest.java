@@ -168,6 +168,7 @@ class DeletedShareTest {
         var deleting = operator.hawser().deleteAsync(CALL);
         story.passMillis(4_000);
         assertThat(deleting).isNotDone();
+        assertThat(story.await(planner.hawser().listAsync(""))).contains(YARD).doesNotContain(CALL);
         List<String> loaded = new ArrayList<>();
         planner.hawser().watch(Runnable::run, (snapshot, changes) -> {
             changes.commits().forEach(commit -> loaded.addAll(call.changedKeys(commit)));

@@ -136,7 +136,13 @@ class RequestsInEveryStateTest {
         requests.put("create", story.cluster.newClient(0).open(List.of("new")));
         requests.put("delete", hawser.deleteAsync("old"));
         requests.put("list", hawser.listAsync(""));
-        requests.put("status", story.cluster.connect(List.of()).hawser().adminAsync("status", "{}"));
+        if (state != State.FULL) {
+            // The tiny heaps of that state give one session no room for it beside all the others.
+            requests.put("status", hawser.adminAsync("status", "{}"));
+        }
+        requests.put(
+                "status-of-a-newcomer",
+                story.cluster.connect(List.of()).hawser().adminAsync("status", "{}"));
         story.passMillis(2_000);
 
         requests.values().removeIf(RequestsInEveryStateTest::hasWorked);

@@ -1,0 +1,59 @@
+# A second reading of the tests that changed up to 0.5.0
+
+The reader wrote none of these changes. Verdicts are from reading, unless they say what was run.
+
+## Those that were loosened before 0.4.0
+
+| Test | Verdict |
+|---|---|
+| The scenario `feed-after-loss` | Undone. It again creates a consumer among the commits that are lost, and demands its error. Seeds 8300 and 8301 pass on real servers, with one group and with three. It now reads into a file, as [a pipe acknowledges nothing](../bugs/changes-skips-what-a-pipe-took.md) |
+| The scenario `leases` | Undone. Its shares move all the time again. Seed 8301 passes with three groups, through 125 orders to move and six faults |
+| The scenario `outage-ids` | It was never changed, and still fails: a refused call's id resolves as expired. The promise had been narrowed instead, for ids that the library made and whose outcome it has delivered. The answer is not false, and the caller has the outcome. With an id that the program minted, the same seed passes |
+| `IndexAudit` | The wider window is the right one. A refusal has no time, so a commit in other shares cannot bound it. Every commit in the index's shares still does |
+| `edits.test.ts`, `IdsBesideALostGroupTest` | Undone. Each has an expected failure again, beside the test of the refusal |
+| `Disaster` | Looser than 5 s, and as strict as the manual. Both seeds pass on the commit before the change, as they take another course there, so its reason is still only from reading |
+| The check after a recovery | It was looser, as the call after an id that had expired got the whole time again. Both calls now share that time |
+| `FeedAudit` and the forger | As strict. [The judge](history.md) no longer needs a quiet cluster |
+| `Site.list` | Undone. `DeletedShareTest.aDeletionWaitsForACommitInDoubt…` demands that `list` leaves out the share, and fails without the gateway's filter |
+| The console's `boxesIn` | Still blind to a pending box beside its confirmed self. The seeded test in `pending-orders.test.ts` checks that for the library |
+| `LostMoveTest`, `LossCheck`, and a sole replica whose history hangs | They stay. The first and the last gave up serving in order to lose nothing. The second excuses [an open bug](../bugs/a-recovery-names-only-some-torn-commits.md) |
+
+## Those that failed now and then
+
+| Test | Verdict |
+|---|---|
+| `BusyGatewayTest`, `GatewayAffinityTest` | [Both are traced](core.md). The first is stricter, and the second demands the same of its fault |
+| The scenarios `restore-at` and `http-ids` | Their seeds 8300 and 8302 pass with three groups. The first failures were not recorded well enough to trace |
+| Seed 1100400599 | The oracle allowed one refusal for each delete without an answer. Since `51508e84` it allows any number, which no page had listed. That is looser, but no promise has such a count, and the delete by id that follows must work |
+| Trap 16, and the proof behind opens and ages | They now have [traps that are caught](../one-log-traps.md) |
+
+## Those that changed for 0.5.0
+
+Not listed are new cases, new signatures, and expected failures that only lost their mark.
+
+| Test | Verdict |
+|---|---|
+| The 83 lines that `FeedTest` lost | Nearly all are helpers that moved to `FeedStory`. The rest are [three listed changes](history.md). Two had demanded a bug, and the third gained a demand |
+| `FeedTest.norOnTheWordOfAStore…` | It proves its name: all three cases fail if `GroupCoverage` goes by one store. But it passes without its own first fix, the 2 s for which a store listens, as the gateway no longer rests on that |
+| `CsvTest`, the row with `1.10` | As strict. It demands every digit, where it demanded a refusal |
+| `CsvTest`, the seeded tables | It was looser. A table in doubt is now imported with no option, and nothing checked what it then stored. It now demands each cell's text or its right number |
+| `RequestsInEveryStateTest` | It was looser, and unlisted: `status` was asked by a new connection. It is again asked by the busy one too, in all the states that it had. In the new state with heaps of 8 MB, that one's seventeenth request is refused as overload |
+| `BulkCopiesTest` and `ContinuousBackupTest`, on references | As strict. They name the rule, and one demands the refusal without it |
+| `BulkCopiesTest`, on leases | As strict. The former holder is still fenced, and both halves are compared |
+| `ContinuousBackupTest.aMomentOfAnAbsence…` | It waits for the backup before it revokes, where either could come first, and also demands a consumer. As strict |
+| `LargeSharesTest.sharesThatFilledThirtyStores…` | Looser, and rightly so. A perfect packing is no promise, and the room of a restore is |
+| `ApplierTest`, on appends, and `ContentionTest`, on adds | They demanded bugs. Each still demands the rule that is left |
+| `Model.checkOrderOfTimes`, `TimeOfAReadTest`, `KeyTypesTest`, `UnseenWritesTest`, `FullDisksTest`, `frames.test.ts`, `KotlinTest`, `SlowLinkLimitsTest` | Stricter. Each keeps its old case |
+| `PastAudit` | Stricter about answers. It allows a refusal, but only after stamps have gone back by 10 s, and with the right time |
+| `WholeHistoryTest.oneEarlyStamp…` | It allows no wrong answer, as before. For the same share it demands a refusal in place of an answer that another promise forbids |
+| `pending-orders.test.ts` | Looser about time by design: queries wait until the call ends, and not for a second. Stricter about what they show |
+| `write-paths.test.ts` | Its workload was eased to pass a check that refused correct programs. Both [have been undone](../bugs/an-earlier-read-refuses-a-new-typescript-record.md) |
+| `hot-key.test.ts`, `banner.test.ts`, `wire-vectors.test.ts`, `UnknownFieldsTest` | The same demands. The cause of the first one's failure is a guess |
+
+## What this reader changed
+
+| Test | Change | Why |
+|---|---|---|
+| `HeartbeatsTest.itTakesAnyOnce…` | All seeds must be empty, and not only one | It demanded [the bug](../bugs/an-empty-server-joins-a-stranger-while-its-seeds-are-down.md) |
+| "The copy follows its handles", in `OpenRangeTest` and `ranges.test.ts` | The range must be dropped once nobody watches, and no longer under a watcher | They demanded [the bug](../bugs/a-watcher-keeps-the-keys-of-a-dropped-range.md) |
+| The simulation's `RangeReader` | Its watcher may lose no key, and rests for one second in three. Its cells are also checked at every look | Without the rests no range would be dropped any more |
