@@ -26,3 +26,5 @@ That point could be moved from the last checkpoint to the end of the history. We
 `RecoverTest.aTornCommitThatWasForgottenBeforeACheckpointIsNamed` is expected to fail.
 
 **For users.** A recovery with a loss closes every share that a torn commit may touch, but its report names only some of those commits.
+
+**Review** of the argument, by a reader who did not write it. It holds only for commits that are older than the history. The expected failure's commit is not, so that case has a fix, which was left for its cost. No wrong answer follows, as the shares stay closed and the report admits the gap.

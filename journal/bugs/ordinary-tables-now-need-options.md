@@ -17,3 +17,5 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Why no fix exists for the header.** `Line,20,40,45` above `North,120,310,8` differs from a table without a header, which begins with `East,20,40,45`, only in the meaning of one word. A reader that takes the first [drops an entry of the second](an-import-takes-a-header-for-a-row.md), and names its fields wrongly. So one of them must be refused, and a refusal stores nothing. The same holds for a table of nothing but words with an early empty row, which is the same as one with a block of titles.
 
 **Test.** Three tests in `CsvTest` have the prices, the tonnes and the empty row. `CsvTest.aHeaderWithNumbersNeedsNoOption` is expected to fail.
+
+**Review** of the argument, by a reader who did not write it. It holds: one file can be either table, so a reader that takes it stores one of them wrongly. Only a rule that the first row is always the header escapes it, and that rule was the earlier bug.

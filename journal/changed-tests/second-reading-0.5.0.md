@@ -41,7 +41,7 @@ Not listed are new cases, new signatures, and expected failures that only lost t
 | `BulkCopiesTest` and `ContinuousBackupTest`, on references | As strict. They name the rule, and one demands the refusal without it |
 | `BulkCopiesTest`, on leases | As strict. The former holder is still fenced, and both halves are compared |
 | `ContinuousBackupTest.aMomentOfAnAbsence…` | It waits for the backup before it revokes, where either could come first, and also demands a consumer. As strict |
-| `LargeSharesTest.sharesThatFilledThirtyStores…` | Looser, and rightly so. A perfect packing is no promise, and the room of a restore is |
+| `LargeSharesTest.sharesThatFilledThirtyStores…` | A perfect packing is no promise. But it allowed 6% more, and so would not have noticed a worse search. It now also demands the 1.1% on which the room of a restore rests |
 | `ApplierTest`, on appends, and `ContentionTest`, on adds | They demanded bugs. Each still demands the rule that is left |
 | `Model.checkOrderOfTimes`, `TimeOfAReadTest`, `KeyTypesTest`, `UnseenWritesTest`, `FullDisksTest`, `frames.test.ts`, `KotlinTest`, `SlowLinkLimitsTest` | Stricter. Each keeps its old case |
 | `PastAudit` | Stricter about answers. It allows a refusal, but only after stamps have gone back by 10 s, and with the right time |

@@ -119,6 +119,7 @@ class LargeSharesTest {
         }
 
         assertThat(fullest(cluster, afterMoves(cluster, shares)))
+                .isLessThan(1.011 * (400 << 20))
                 .isLessThan((400.0 * (1 << 20)) * Heap.RESTORE_PERCENT / Heap.FULL_PERCENT);
     }
 
