@@ -50,6 +50,13 @@ public record Coverage(int group, List<Span> spans, List<Hole> wanted, long repl
         return replayedThrough > 0 && replayedThrough < Long.MAX_VALUE;
     }
 
+    /** Tells whether the group goes on, and the store has no room for its blocks. */
+    boolean isDropping() {
+        return replayedThrough == Long.MAX_VALUE
+                && !spans.isEmpty()
+                && spans.get(spans.size() - 1).settled < Long.MAX_VALUE;
+    }
+
     boolean wants(long after, long through) {
         return wanted.stream().anyMatch(hole -> hole.overlaps(after, through));
     }

@@ -137,6 +137,12 @@ public final class GroupCoverage {
                 && heardHolders.stream().allMatch(holder -> holder.hasReplayed(sequence));
     }
 
+    /** Tells whether no holder keeps the group's new blocks, for want of room. */
+    public boolean isBeingDropped() {
+        return heardHolders.stream().anyMatch(Coverage::isDropping)
+                && heardHolders.stream().noneMatch(Coverage::isRecording);
+    }
+
     /** Tells whether a store has yet to fetch some blocks that another has. */
     public boolean isAwaitedBy(Coverage store) {
         return allSpans.stream().anyMatch(span -> store.wants(span.after(), span.through()));

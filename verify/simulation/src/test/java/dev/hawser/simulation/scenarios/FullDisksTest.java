@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import dev.hawser.Feed;
 import dev.hawser.FeedCommit;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -96,6 +98,23 @@ class FullDisksTest extends FeedStory {
         story.passMillis(10_000);
 
         write(client, 1, 10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 3, 1, NOW", "3, 4, 2, OLDEST", "1, 2, 2, NOW"})
+    void aConsumerThatIsCreatedOnFullDisksGetsAllLaterCommits(int replicas, int stores, int groups, Feed.Start start) {
+        story = new Scenario(replicas, stores, groups);
+        SimulatedClient client = story.connect();
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(DISK_BYTES));
+        for (int millis = 3_000; millis < 3_500; millis += 70) {
+            story.passMillis(millis);
+            FeedReader feed = story.await(client.hawser().feeds().open("billing", "share*", start));
+            List<String> confirmed = tryWriting(client, 4, 10);
+            story.passMillis(3_000);
+
+            assertThat(pages(feed, 2)).extracting(FeedCommit::label).hasSize(4).isEqualTo(confirmed);
+            story.await(client.hawser().feeds().remove("billing"));
+        }
     }
 
     static LongStream seeds() {

@@ -141,7 +141,8 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                     Answer<Long> createAfter = answer.after(time -> change(
                             ConsumerChange.Kind.CREATE,
                             entry(open.consumer(), 0, open.pattern(), HistoryPosition.after(time)),
-                            found -> replyToOpen(open, latest, found.consumers())));
+                            found -> settleStart(
+                                    time, layout, found.consumers(), settled -> replyToOpen(open, latest, settled))));
                     if (!all.get(0).consumers().isEmpty()) {
                         replyToOpen(open, latest, all.get(0).consumers());
                     } else if (open.fromNow()) {
@@ -155,6 +156,40 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                     } else {
                         new Starts(exchange, layout).ofOldestConsumer(createAfter);
                     }
+                }));
+    }
+
+    /** Moves a consumer that has just been created at a time past what full stores have dropped before they heard of it. */
+    private void settleStart(long time, Layout layout, List<ConsumerEntry> found, Consumer<List<ConsumerEntry>> next) {
+        if (found.isEmpty() || !found.get(0).position().equals(HistoryPosition.after(time))) {
+            next.accept(found);
+            return;
+        }
+        new Starts(exchange, layout)
+                .ofKeptHistory(Answer.of(
+                        start -> {
+                            if (start <= time) {
+                                next.accept(found);
+                            } else {
+                                moveTowards(start, found.get(0), layout, next);
+                            }
+                        },
+                        // It then stays where it is, and is told of any gap.
+                        unheard -> next.accept(found)));
+    }
+
+    /** It stops short of the time if a later commit could still get that. */
+    private void moveTowards(long time, ConsumerEntry consumer, Layout layout, Consumer<List<ConsumerEntry>> next) {
+        Exchange.<ToHistory.Consumers>askEach(
+                layout.dataGroups(),
+                (group, result) -> askLeader(group, NO_CONSUMER, null, result),
+                answer.after(all -> {
+                    long start =
+                            all.stream().mapToLong(ToHistory.Consumers::last).reduce(time, Math::min);
+                    change(
+                            ConsumerChange.Kind.KEEP_POSITION,
+                            entry(consumer.name(), consumer.serial(), "", HistoryPosition.after(start)),
+                            moved -> next.accept(moved.consumers()));
                 }));
     }
 

@@ -49,6 +49,17 @@ record Starts(Exchange exchange, Layout layout) {
         }
     }
 
+    /**
+     * Waits until the stores keep new commits, which full ones do only once they have heard of a consumer. It then finds the start of the
+     * history, or 0 if a consumer must first be told of a recovery's gap.
+     */
+    void ofKeptHistory(Answer<Long> answer) {
+        survey(
+                coverage -> coverage.knowsStart() && !coverage.isBeingDropped(),
+                answer.after(all ->
+                        answer.accept(lastLossIn(all.get(0)).isPresent() ? 0 : latest(all, GroupCoverage::start))));
+    }
+
     /** Returns the time before the last gap that a recovery has left. */
     private OptionalLong lastLossIn(GroupCoverage coverage) {
         Lineage lineage = exchange.catalog.lineage();
