@@ -283,12 +283,17 @@ class ContinuousBackupTest {
 
     @Test
     @Timeout(50)
-    void aClusterWithoutHistoryIsRefused() {
+    void aClusterWithoutHistoryIsRefusedButGetsAPlainBackupWithItsConsumers() throws IOException {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1).setting("history.size", "0m"))) {
             assertThat(hawser("backup", "--follow", "-c", cluster.addresses(), folder)
                             .failed())
                     .contains("history.size");
             assertThat(folder).doesNotExist();
+
+            Path file = folder.resolveSibling("port.backup");
+            cluster.connect().feed("billing", "yard/*", Feed.Start.NOW);
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+            assertThat(BackupFile.verify(file).consumers()).hasSize(1);
         }
     }
 

@@ -118,7 +118,8 @@ public final class BackupCommand extends PrintingCommand {
             out().println("The history is shorter than the copy took, so all shares are copied at once, in memory.");
         }
         long history = Futures.await(((HawserClient) hawser).feeds().history());
-        return Cut.takeThrough(history, time, hawser, patience).writeTo(path);
+        return Cut.takeThrough(history, time, Copies.consumersIn(hawser), hawser, patience)
+                .writeTo(path);
     }
 
     private Manifest takeLast(Hawser hawser, Path path, Duration patience) throws IOException {

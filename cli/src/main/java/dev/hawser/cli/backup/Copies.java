@@ -68,7 +68,7 @@ public final class Copies {
                     indexes,
                     revocationsIn(hawser),
                     copy.reached(),
-                    Futures.await(((HawserClient) hawser).feeds().listForBackup()),
+                    consumersIn(hawser),
                     path);
         }
     }
@@ -108,6 +108,10 @@ public final class Copies {
     static List<IndexDefinition> indexesIn(Hawser hawser) {
         return Json.read(hawser.admin("indexes", "{}"), IndexDefinition.Listing.class)
                 .indexes();
+    }
+
+    static List<ConsumerEntry> consumersIn(Hawser hawser) {
+        return Futures.await(((HawserClient) hawser).feeds().listForBackup());
     }
 
     static Revocations revocationsIn(Hawser hawser) {

@@ -7,6 +7,7 @@ import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
+import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.admin.ShareListing;
@@ -43,7 +44,12 @@ public final class Cut {
     private final List<Pages> shares;
 
     private Cut(
-            long history, long time, List<ShareCopy> copies, List<IndexDefinition> indexes, Revocations revocations) {
+            long history,
+            long time,
+            List<ShareCopy> copies,
+            List<IndexDefinition> indexes,
+            Revocations revocations,
+            List<ConsumerEntry> consumers) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -54,7 +60,8 @@ public final class Cut {
                 copies.stream().map(ShareCopy::generation).toList(),
                 history,
                 indexes,
-                revocations);
+                revocations,
+                consumers);
     }
 
     /**
@@ -63,11 +70,11 @@ public final class Cut {
      * @throws IllegalStateException if there was no whole cut within the patience
      */
     public static Cut take(Hawser hawser, Duration patience) {
-        return takeThrough(0, 0, hawser, patience);
+        return takeThrough(0, 0, List.of(), hawser, patience);
     }
 
     /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. */
-    static Cut takeThrough(long history, long time, Hawser hawser, Duration patience) {
+    static Cut takeThrough(long history, long time, List<ConsumerEntry> consumers, Hawser hawser, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
@@ -130,7 +137,12 @@ public final class Cut {
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
                 return new Cut(
-                        history, snapshot.time(), copies, Copies.indexesIn(hawser), Copies.revocationsIn(hawser));
+                        history,
+                        snapshot.time(),
+                        copies,
+                        Copies.indexesIn(hawser),
+                        Copies.revocationsIn(hawser),
+                        consumers);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

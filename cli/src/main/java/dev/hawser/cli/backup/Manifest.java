@@ -46,7 +46,8 @@ public record Manifest(
             List<Long> generations,
             long history,
             List<IndexDefinition> indexes,
-            Revocations revocations) {
+            Revocations revocations,
+            List<ConsumerEntry> consumers) {
         this(
                 id,
                 time,
@@ -59,7 +60,7 @@ public record Manifest(
                 indexes,
                 revocations,
                 HistoryPosition.START,
-                List.of());
+                consumers);
     }
 
     void write(ByteWriter out) {
@@ -88,7 +89,8 @@ public record Manifest(
                 format == 1 ? Collections.nCopies(shares.size(), 0L) : in.readList(ByteReader::readVarint);
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
-                ? new Manifest(id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE)
+                ? new Manifest(
+                        id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE, List.of())
                 : new Manifest(
                         id,
                         time,

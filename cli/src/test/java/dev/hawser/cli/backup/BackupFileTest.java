@@ -54,7 +54,8 @@ class BackupFileTest {
                     List.of(0L, 0L),
                     0,
                     List.of(),
-                    Revocations.NONE)::write);
+                    Revocations.NONE,
+                    List.of())::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }
