@@ -39,9 +39,21 @@ and `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` passes. A true ove
 **Random waits.** A pause ended the trend only in a period with no growth at all. Callers that wait a random time between tries trickle in for longer than a pause, so only chance ended their refusals. A period of a pause now ends the trend if it brings under a quarter of the usual growth.
 `WaitForecastTest.callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause` failed before. [The journal](../recovering-from-overload.md) has the rest.
 
-**What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. Those that wait over a second between tries may need several. If such waits are also random, and their tries alone exceed the capacity, they count as an overload for as long as that lasts. Nothing in their arrivals tells them from an overload.
+**Waits of over a second.** Such callers were still getting in when a pause ended, and the queue was then cut short again, for ever. But each that gets in stops arriving, which an overload's calls do not. So a pause now goes on for as long as the growth keeps falling by more than chance. An overload that only lessens during a pause gets up to 1.5 s more of it.
+
+These are the seconds until the last refusal, in twelve runs each of a queue that serves 1,000 calls a second. A run lasted 60 s.
+
+| Callers | Mean wait | Before | Now |
+|---|---|---|---|
+| 3,000 | 1.2 s | to the end in eleven | 0 to 4 |
+| 9,000 | 1.2 s | to the end | 0 to 6 |
+| 6,000 | 2 s | to the end | 0 to 46 |
+| 6,000 | 4.5 s | to the end in ten | the same |
+
+**What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. If their random waits last several seconds, and their tries alone exceed the capacity, too few get in during a pause for a fall to show.
+Only a pause of about as long as their waits could tell, and that would give every true overload a queue of as many seconds.
 In `norAreCallersThatTryAgainALittleLater` each process has few calls. It passes with 32 of 32 other seeds, and did so before the rule for random waits too. In eight of those we counted: the refusals ended after 2, 2, 4, 5, 5, 6, 6 and 6 s.
 
-`WaitForecastTest.soAreCallersThatWaitOverASecond` shows what is left, and is expected to fail.
+`WaitForecastTest.soAreCallersThatWaitOverASecond` failed before, and `wait-forecast.test.ts` has it too. `soAreThousandsThatWaitForSeveralSeconds` shows what is left, and is expected to fail.
 
-**For users.** After an overload of hot keys, callers that repeat each refused call can still be refused for 6.5 s, and longer if they wait over a second between tries.
+**For users.** After an overload, callers that repeat each refused call can still be refused for 6.5 s, and longer if they wait for seconds between tries and yet exceed the capacity.

@@ -57,6 +57,31 @@ test('callers that come back one by one throughout a pause are no growth', () =>
   expect(forecast.predictedWaitMs(20, 0)).toBe(0);
 });
 
+test('a pause goes on while callers that wait over a second between tries still get in', () => {
+  vi.useFakeTimers({ toFake: ['performance'] });
+  const forecast = new WaitForecast(0);
+  let waiting = 0;
+  let lastRefusalMs = 0;
+
+  // It serves 1,000 calls a second. An overload of 9 s leaves 3,000 callers who each try once in 1.2 s.
+  for (let ms = 10; ms <= 40_000; ms += 10) {
+    vi.advanceTimersByTime(10);
+    forecast.advance(waiting);
+    for (let calls = ms <= 9_000 ? 20 : Math.round((3_000 - waiting) / 120); calls > 0; calls--) {
+      if (waiting < 100 || forecast.predictedWaitMs(waiting, 0) <= 10_000) {
+        waiting++;
+      } else {
+        forecast.onRefused();
+        lastRefusalMs = ms;
+      }
+    }
+    for (let served = 0; served < 10 && waiting > 0; served++, waiting--) forecast.onServed();
+  }
+
+  expect(lastRefusalMs).toBeGreaterThan(6_500);
+  expect(lastRefusalMs).toBeLessThan(15_500);
+});
+
 test('one slight dip does not end an overload, but a second does', () => {
   vi.useFakeTimers({ toFake: ['performance'] });
   const forecast = new WaitForecast(0);

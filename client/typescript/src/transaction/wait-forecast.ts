@@ -19,7 +19,8 @@ const DEVIATIONS_OF_A_CHANGE = 3;
  * The wait is that of the queue and its *excess*, at the queue's *capacity*. The capacity is the best rate of any recent period, so
  * a slow spell is not believed at once. The excess is how much more has arrived than that serves, since the work in hand began to
  * grow. It counts many times over once the growth has outlasted the memory. Nothing is refused while it does not grow.
- * Now and then a long overload pauses its refusals, to find out whether it is only callers that try again.
+ * Now and then a long overload pauses its refusals, to find out whether it is only callers that try again. A pause goes on
+ * for as long as the growth keeps falling.
  */
 export class WaitForecast {
   #servedInPeriods: number[] = [];
@@ -31,6 +32,8 @@ export class WaitForecast {
   #usualGrowth = 0;
   /** The growing period with which the latest pause began, or 0. */
   #pausedAtPeriod = 0;
+  /** The growth when the latest pause began, or began anew. */
+  #growthAtPause = 0;
   /** This takes in the present period, as far as it had got at the last advance. */
   #sinceGrowing = { ms: 0, served: 0, growth: 0, inHand: 0 };
 
@@ -112,14 +115,21 @@ export class WaitForecast {
   /** A sudden change of the growth brings a pause forward. A queue that serves nothing would learn nothing by one. */
   #pauseIfDue(growth: number): void {
     const usual = this.#usualGrowth;
-    const hasChanged =
-      (growth > 2 * usual || 2 * growth < usual) &&
-      Math.abs(growth - usual) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(this.#period.served + usual);
+    const hasChanged = (growth > 2 * usual || 2 * growth < usual) && this.#isBeyondChance(growth, usual);
     this.#usualGrowth += (growth - usual) / PERIODS_OF_A_TREND;
     const dueAtPeriod = hasChanged
       ? Math.max(PERIODS, this.#pausedAtPeriod + 2 * PERIODS_OF_A_TREND)
       : Math.max(PERIODS - PERIODS_OF_A_TREND, this.#pausedAtPeriod) + PERIODS;
-    if (this.#growing.periods >= dueAtPeriod && this.#mostServed > 0) this.#pausedAtPeriod = this.#growing.periods;
+    if (this.#growing.periods >= dueAtPeriod && this.#mostServed > 0) this.#pause(this.#usualGrowth);
+  }
+
+  #pause(atGrowth: number): void {
+    this.#pausedAtPeriod = this.#growing.periods;
+    this.#growthAtPause = atGrowth;
+  }
+
+  #isBeyondChance(growth: number, expected: number): boolean {
+    return Math.abs(growth - expected) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(this.#period.served + expected);
   }
 
   #excessOver(perMs: number): number {
@@ -144,6 +154,7 @@ export class WaitForecast {
       // Several periods end at once only if the owner was idle or paused, and a trend takes more than one look.
       this.#growing.periods++;
       if (!wasPaused) this.#pauseIfDue(growth);
+      else if (growth < this.#growthAtPause && this.#isBeyondChance(growth, this.#growthAtPause)) this.#pause(growth);
       this.#growing.served += served;
       this.#growing.growth += growth;
     } else if (hasShrunk || inHand === 0 || wasPaused) {

@@ -15,7 +15,8 @@ package dev.hawser.kernel.runtime;
  *
  * <p>Callers that try again after a refusal then look like an overload that never ends. So now and then in a long
  * overload, refusals <i>pause</i> for long enough to tell a trend. Such callers all get into the queue, and it stops growing.
- * They also pause when the growth suddenly halves or doubles, as it does when only such callers are left.
+ * They also pause when the growth suddenly halves or doubles, as it does when only such callers are left. A pause goes on for as long as
+ * the growth keeps falling, since each such caller that gets in stops arriving.
  */
 public final class WaitForecast {
     /** The memory is cut into so many periods. */
@@ -49,6 +50,9 @@ public final class WaitForecast {
 
     /** The growing period with which the latest pause began, or 0. */
     private long pausedAtPeriod;
+
+    /** The growth when the latest pause began, or began anew. */
+    private double growthAtPause;
 
     private long growingPeriods;
     private long servedInGrowingPeriods;
@@ -108,6 +112,8 @@ public final class WaitForecast {
             growingPeriods++;
             if (!wasPaused) {
                 pauseIfDue(grown);
+            } else if (grown < growthAtPause && isBeyondChance(grown, growthAtPause)) {
+                pause(grown);
             }
             servedInGrowingPeriods += served;
             growthInGrowingPeriods += grown;
@@ -184,15 +190,23 @@ public final class WaitForecast {
 
     /** Each pause gives a true overload a queue, so they are not frequent. A queue that serves nothing has nothing to learn from one. */
     private void pauseIfDue(int grown) {
-        boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth)
-                && Math.abs(grown - usualGrowth) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + usualGrowth);
+        boolean hasChanged = (grown > 2 * usualGrowth || 2 * grown < usualGrowth) && isBeyondChance(grown, usualGrowth);
         usualGrowth += (grown - usualGrowth) / PERIODS_OF_A_TREND;
         long dueAtPeriod = hasChanged
                 ? Math.max(PERIODS, pausedAtPeriod + 2 * PERIODS_OF_A_TREND)
                 : Math.max(PERIODS - PERIODS_OF_A_TREND, pausedAtPeriod) + PERIODS;
         if (growingPeriods >= dueAtPeriod && mostServed > 0) {
-            pausedAtPeriod = growingPeriods;
+            pause(usualGrowth);
         }
+    }
+
+    private void pause(double atGrowth) {
+        pausedAtPeriod = growingPeriods;
+        growthAtPause = atGrowth;
+    }
+
+    private boolean isBeyondChance(int grown, double expected) {
+        return Math.abs(grown - expected) > DEVIATIONS_OF_A_CHANGE * Math.sqrt(served + expected);
     }
 
     private double capacityPerMicro() {

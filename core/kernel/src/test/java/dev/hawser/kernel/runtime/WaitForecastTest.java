@@ -112,12 +112,16 @@ class WaitForecastTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 30, 50})
     void callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause(int meanSteps) {
-        run(9, 20, 10);
+        assertLetInByTheNextPause(3_000, meanSteps, 9);
+    }
+
+    private void assertLetInByTheNextPause(int callers, int meanSteps, int overloadSeconds) {
+        run(overloadSeconds, 20, 10);
         var random = new Random(1);
         for (int step = 0; step < 3_000; step++) {
             refused = step <= 650 ? 0 : refused;
             step(
-                    (int) random.ints(3_000 - waiting, 0, meanSteps)
+                    (int) random.ints(callers - waiting, 0, meanSteps)
                             .filter(draw -> draw == 0)
                             .count(),
                     10);
@@ -126,10 +130,26 @@ class WaitForecastTest {
     }
 
     /** The callers are a fixed number, and the queue would serve them all within half of their deadline. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 120, 160, 200})
+    void soAreCallersThatWaitOverASecond(int meanSteps) {
+        assertLetInByTheNextPause(3_000, meanSteps, 9);
+    }
+
+    @Test
+    void anOverloadThatOnlyLessensDuringAPauseIsRefusedAgain() {
+        run(12, 20, 10);
+        for (int second = 0; second < 30; second++) {
+            run(1, 15, 10);
+            assertThat(waiting).isLessThan(3_000);
+        }
+    }
+
+    /** The queue would serve them all within their deadline, but too few get in during a pause for their tries to fall off. */
     @Test
     @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
-    void soAreCallersThatWaitOverASecond() {
-        callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause(120);
+    void soAreThousandsThatWaitForSeveralSeconds() {
+        assertLetInByTheNextPause(6_000, 450, 12);
     }
 
     @Test
