@@ -39,6 +39,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -65,6 +66,8 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final IntConsumer onRequest;
     private final HttpRoom.Claim claim;
     private final LongConsumer unread;
+    private final BodyDropper dropper = new BodyDropper(channel ->
+            respond(channel, Answer.ofFailure(new CompletionException(new HttpRoom.FullException())), false));
     private @Nullable HawserClient client;
     private String token = "";
 
@@ -93,15 +96,21 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 new IdleStateHandler(true, 0, 0, IDLE_SECONDS, TimeUnit.SECONDS),
                 new HttpServerKeepAliveHandler(),
                 new OversizeExplainer(),
+                dropper,
                 new HttpObjectAggregator(MAX_BODY_BYTES, true),
                 new FlowControlHandler(),
                 this);
     }
 
+    /** See {@link BodyDropper#tryDrop}. */
+    public boolean tryDropBody() {
+        return dropper.tryDrop();
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
         Channel channel = context.channel();
-        if (!channel.isActive()) {
+        if (!channel.isActive() || dropper.isDropping()) {
             return;
         }
         channel.config().setAutoRead(false);

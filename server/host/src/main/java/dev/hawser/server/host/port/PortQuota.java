@@ -40,7 +40,8 @@ final class PortQuota {
     PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals) {
         long mostBytes = Math.max(
                 2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
-        this.partialMessages = new HeldBytes<>(() -> Math.min(mostBytes, roomForArrivals.getAsLong()), Channel::close);
+        this.partialMessages =
+                new HeldBytes<>(() -> Math.min(mostBytes, roomForArrivals.getAsLong()), Watchdog::giveWay);
         this.maxClients = maxClients;
         this.loadByLane = new AtomicIntegerArray(lanes);
     }

@@ -68,6 +68,7 @@ final class ProtocolDetector {
                     watchdog::onMessage,
                     quota.httpRoom(),
                     quota.unreadBy(channel));
+            watchdog.dropMessagesBy(api::tryDropBody);
             var webSocket = new WebSocketMessages(watchdog, () -> startSession(Framing.NONE));
             new HttpEntrance(watchdog, services.anyOrigin(), api, webSocket).addTo(pipeline);
         } else {

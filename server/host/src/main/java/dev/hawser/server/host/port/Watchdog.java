@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +28,8 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     /** They count as one holder, or a crowd of them could make an identity's large message give way. */
     private static final Object STRANGERS = new Object();
 
+    private static final Object GIVE_WAY = new Object();
+
     private final Channel channel;
     private final PortQuota quota;
     private final int lane;
@@ -42,6 +45,8 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     private int lastReadBytes;
     private boolean counted;
+    private BooleanSupplier tryDrop = () -> false;
+    private boolean isDropping;
     private Supplier<Object> holder = () -> STRANGERS;
 
     Watchdog(Channel channel, PortQuota quota, int lane, Duration patience) {
@@ -49,6 +54,28 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
         this.quota = quota;
         this.lane = lane;
         this.patience = patience;
+    }
+
+    /** Has the connection let go of its half-received message, if need be by closing. Any thread may call it. */
+    static void giveWay(Channel channel) {
+        channel.pipeline().fireUserEventTriggered(GIVE_WAY);
+    }
+
+    /** Takes what tries to drop a half-received message, and the rest of it as that comes. */
+    void dropMessagesBy(BooleanSupplier tryDrop) {
+        this.tryDrop = tryDrop;
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (!GIVE_WAY.equals(event)) {
+            context.fireUserEventTriggered(event);
+        } else if (counted && tryDrop.getAsBoolean()) {
+            isDropping = true;
+            releaseCountedBytes();
+        } else if (counted) {
+            channel.close();
+        }
     }
 
     void chargeTo(Supplier<Object> holder) {
@@ -101,7 +128,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
         partialBytes += lastReadBytes;
         heldBytes += lastReadBytes;
         context.fireChannelRead(bytes);
-        if (heldBytes > UNCOUNTED_PARTIAL_BYTES) {
+        if (heldBytes > UNCOUNTED_PARTIAL_BYTES && !isDropping) {
             counted = true;
             quota.partialMessages().grow(channel, holder.get(), heldBytes);
         }
