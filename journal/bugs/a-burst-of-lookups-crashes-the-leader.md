@@ -12,4 +12,4 @@ Reports: none. Harm: crash. State: fixed.
 
 **Cost.** A lane gets about a megabyte of large answers from a group in each round trip, or in 2 ms if that is longer. A question that has waited for 5 s fails as unavailable.
 
-**Test.** `LargeAnswersTest`. `CrowdsTest.fetchesOfALargeObject` takes the same path, but its sole server survives also without the fix.
+**Test.** `LargeAnswersTest`. `CrowdedReadsTest.answersToFetchesDoNotPileUp` fails without the fix too.

@@ -19,6 +19,7 @@ public final class SimulatedDisk {
     private final Map<String, Content> names = new TreeMap<>();
     private final List<Relink> unsyncedNames = new ArrayList<>();
     private Ailment ailment = Ailment.NONE;
+    private long readBytes;
     private long capacityBytes = Long.MAX_VALUE;
     private long clockMillis;
     private int changesBeforeTrap;
@@ -64,6 +65,10 @@ public final class SimulatedDisk {
     /** Says how large the disk claims to be. Only an ailment makes writes fail. */
     public void setCapacity(long bytes) {
         capacityBytes = bytes;
+    }
+
+    public long readBytes() {
+        return readBytes;
     }
 
     /** Returns the size of the files whose names end so. */
@@ -219,6 +224,10 @@ public final class SimulatedDisk {
             }
         }
 
+        void noteRead(int bytes) {
+            readBytes += bytes;
+        }
+
         @Override
         public void syncFolder() throws IOException {
             beforeChange(Ailment.FAILING_SYNC);
@@ -254,6 +263,7 @@ public final class SimulatedDisk {
 
         @Override
         public void read(long position, ByteBuffer into) throws IOException {
+            disk.noteRead(into.remaining());
             content.read(position, into);
         }
 

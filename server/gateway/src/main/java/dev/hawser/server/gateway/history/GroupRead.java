@@ -188,6 +188,9 @@ final class GroupRead implements Exchange.Question {
         List<Integer> unheard = unheard();
         if (after.time() > exchange.routes.clock().now()) {
             fail(Pages.IN_THE_FUTURE);
+        } else if (heard.isEmpty()
+                && exchange.catalog.dataGroups().stream().noneMatch(exchange.routes::seemsLeaderless)) {
+            fail("the stores of group %d are too busy to send its history".formatted(group));
         } else if (unheard.containsAll(holders())) {
             fail("the history of group %d stands still, as a group has no leader. See 'hawser status'"
                     .formatted(group));

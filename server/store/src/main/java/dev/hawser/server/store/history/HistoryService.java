@@ -455,17 +455,22 @@ public final class HistoryService {
                 // Without a pattern the question is where a new consumer can start, which is after the last hole.
                 .filter(some -> !read.pattern().isEmpty() || some.startTime() == history.wholeAfter())
                 .orElse(null);
+        var question = new LargeAnswers.Question(lane, read.request());
+        Runnable retry = () -> attempt(() -> answer(reader));
         HistoryPage page = HistoryPage.empty(read.after());
         List<HistoryPosition> trail = List.of();
         if (run != null) {
             var pages = new PageReader(run, read.after());
+            // To read a page only to put it off would, for a crowd, take all the time that there is.
+            if (pages.beginsInLargeExtent() && !largePages.admits(question, retry)) {
+                return;
+            }
             boolean precedesHole = run.startTime() < history.wholeAfter();
             page = pages.read(read.pattern(), read.maxBytes(), share -> nameOf(share, history), precedesHole);
             trail = pages.trail();
         }
-        var question = new LargeAnswers.Question(lane, read.request());
-        if (page.records().length() >= LargeAnswers.LEAST_BYTES
-                && !largePages.admits(question, () -> attempt(() -> answer(reader)))) {
+
+        if (page.records().length() >= LargeAnswers.LEAST_BYTES && !largePages.admits(question, retry)) {
             return;
         }
         // Reading is mostly a wait for the disk, so its time is not counted.

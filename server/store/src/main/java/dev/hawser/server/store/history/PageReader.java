@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * takes in every extent that has a record within its reach, wherever that lies, and sorts.
  */
 final class PageReader {
+    private static final int LARGE_EXTENT_BYTES = 256 << 10;
     private static final Comparator<HistoryRecord> ORDER = Comparator.comparing(HistoryRecord::position);
 
     private final GroupHistory.Run run;
@@ -67,15 +68,33 @@ final class PageReader {
                 .toList();
     }
 
+    /** Tells, without reading it, whether the page begins in an extent that some large commit has swollen. */
+    boolean beginsInLargeExtent() throws IOException {
+        for (Segment segment : run.segments()) {
+            if (isWithinReach(segment.summary())) {
+                for (Segment.Extent extent : segment.extents()) {
+                    if (isWithinReach(extent.summary())) {
+                        return extent.length() >= LARGE_EXTENT_BYTES;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
+    private boolean isWithinReach(Summary summary) {
+        return through.isAfter(after)
+                && summary.highest().isAfter(after)
+                && !summary.lowest().isAfter(through);
+    }
+
     /** The page ends before any record with a share whose name is not known, since that might match. Before a recovery's gap, that goes for a made-up name too. */
     HistoryPage read(String pattern, int maxBytes, IntFunction<@Nullable String> nameOf, boolean precedesHole)
             throws IOException {
         visit(
                 summary -> {
                     noteIfBefore(summary.highest());
-                    return through.isAfter(after)
-                            && summary.highest().isAfter(after)
-                            && !summary.lowest().isAfter(through);
+                    return isWithinReach(summary);
                 },
                 (segment, extent) -> {
                     for (HistoryRecord record : segment.records(extent)) {
