@@ -1,10 +1,8 @@
 # Large commits starve small ones
 
-Reports: K23. Harm: hang. State: partly fixed.
+Reports: K23. Harm: hang. State: fixed.
 
 **Found by** the reviewer who gathered the known bugs, in the list of limits.
-
-**For users.** While one large commit takes over 2 s to replicate, other calls to its group are refused, and no quota keeps one identity from filling the cluster.
 
 **How it showed.** In the simulation, the servers' links carried 2.5 MB a second, and one process started 40 commits of 500 KB. All of those committed. Of another process's 200 small calls to another share, 103 ended as unknown and 16 were refused.
 
@@ -14,6 +12,13 @@ Reports: K23. Harm: hang. State: partly fixed.
 
 **Cost.** A load takes a few round trips to reach its full rate. Where a single large commit takes over 0.4 s, a session has only one under way at a time. We did not measure that on real imports.
 
-**What is left.** One commit that takes seconds holds up its group for as long. Only [a commit that is logged in pieces](../large-commits.md) would end that. Many sessions each get a window, and an attempt that has or wants a turn passes it. A quota on data needs stored objects to have owners, which they do not.
+**One commit that takes seconds.** The polls by which a gateway judges a group are answered through its log, and the answers travel behind its feed. So 5 MB on those links made the group count as lost, and calls were refused with most of their time left.
+The gateway also sent the commit four times more, the first as soon as it had arrived, and small commits waited behind those copies.
 
-**Test.** In `LargeCommitsTest`, the floods failed before, and the single commit is expected to fail.
+A leader now sends a sign of life ahead of the queues while a batch is slow but getting on: its commit index moves, or a majority answers and is being sent large entries for the first time. It does so too while a large feed is on its way. A gateway repeats a large attempt only once a later poll has been answered.
+A large attempt that really is lost is thus repeated up to one poll later.
+
+**What is no bug.** Small commits still wait behind a large one, as one log orders both. Only [a commit that is logged in pieces](../large-commits.md) would shorten that. No promise names a quota on an identity's commits or data.
+A large commit to a group that has just been lost holds its session's window until the group is given up, which are the 2 s for which views stand still too.
+
+**Test.** In `LargeCommitsTest`, the floods and the single commits failed before.

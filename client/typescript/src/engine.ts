@@ -131,7 +131,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'holdBack':
         return this.calls.admission.holdBack();
       case 'switched':
-        return this.calls.fetcher.onVersion(message.version);
+        return this.calls.onVersion(message.version);
       case 'commitLimit':
         this.calls.commitLimit = message.bytes;
         return;
@@ -205,7 +205,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
   }
 
   #onWelcome({ owner, commitLimit, version = 0 }: Incoming<'welcome'>): void {
-    this.calls.fetcher.onVersion(version);
+    this.calls.onVersion(version);
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);

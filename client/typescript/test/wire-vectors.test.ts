@@ -148,6 +148,7 @@ const toGateway: ToGateway[] = [
   },
   { kind: 'askTurnIfDenied', id, turn: 1, leaseMicros: 20_000, patienceMicros: 9_800_000 },
   { kind: 'endTurn', id },
+  { kind: 'timeLeft', id, number: 2, micros: 70_000 },
   { kind: 'resolve', request: 3, id },
   {
     kind: 'resolve',

@@ -90,6 +90,8 @@ export class Calls {
   readonly movedTo = new Map<number, number>();
   /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */
   commitLimit = Infinity;
+  /** The session's version of the protocol, or 0 if it is the oldest. */
+  version = 0;
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
@@ -110,6 +112,11 @@ export class Calls {
     readonly dropDeleted: (share: number) => void,
   ) {
     this.fetcher = new Fetcher(requests);
+  }
+
+  onVersion(version: number): void {
+    this.version = version;
+    this.fetcher.onVersion(version);
   }
 
   async run<T>(

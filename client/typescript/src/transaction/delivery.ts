@@ -15,6 +15,9 @@ const MAX_ATTEMPT_BYTES = 32 << 20;
 const MAX_ATTEMPT_ITEMS = 250_000;
 /** A gateway forgets an attempt whose group it cannot reach, and says nothing. */
 const RESEND_MS = 2_000;
+/** Nearly every attempt is answered within this part of its time, and so never needs to name its deadline. */
+const QUIET_PART = 10;
+const FIRST_VERSION_WITH_TIME_LEFT = 9;
 
 export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 
@@ -26,6 +29,7 @@ export class Delivery {
   readonly writesNothing: boolean;
 
   #isDueAgain = false;
+  #hasToldTimeLeft = false;
   #lastSentAt: Moment | undefined;
 
   constructor(
@@ -89,6 +93,17 @@ export class Delivery {
     this.#send();
   }
 
+  /** A gateway that holds the attempt back can then refuse it in time. */
+  tellTimeLeftIfDue(leftMs: number): void {
+    const waitedMs = this.#lastSentAt?.elapsedMs() ?? 0;
+    const isDue = !this.#hasToldTimeLeft && waitedMs * QUIET_PART > waitedMs + leftMs;
+    if (!isDue || this.answer || this.calls.version < FIRST_VERSION_WITH_TIME_LEFT || !this.calls.connection.isUp)
+      return;
+    this.#hasToldTimeLeft = true;
+    const { id, number } = this.attempt;
+    this.calls.connection.send({ kind: 'timeLeft', id, number, micros: Math.max(0, Math.floor(leftMs * 1000)) });
+  }
+
   onTick(): void {
     if (this.#isDueAgain || this.#isLongUnanswered()) this.resend();
   }
@@ -128,6 +143,7 @@ export class Delivery {
     this.#isDueAgain = this.isTooLargeNow;
     if (this.#isDueAgain) return;
     this.#lastSentAt = new Moment();
+    this.#hasToldTimeLeft = false;
     this.attempts.beforeSendingCopy();
     this.calls.shortcuts.send(this.attempt.id, this.message);
   }

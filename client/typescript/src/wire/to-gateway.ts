@@ -68,6 +68,7 @@ export type ToGateway =
     }
   | { kind: 'askTurnIfDenied'; id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number }
   | { kind: 'endTurn'; id: TransactionId }
+  | { kind: 'timeLeft'; id: TransactionId; number: number; micros: number }
   | { kind: 'acknowledge'; id: TransactionId; delivered: readonly Births[] }
   | { kind: 'leave' }
   | { kind: 'mayMove'; gateways: readonly string[] }
@@ -196,6 +197,8 @@ function write(out: Writer, message: ToGateway): Writer {
     case 'askTurnIfDenied':
       writeId(out.byte(110), message.id).varint(message.turn);
       return out.varint(message.leaseMicros).varint(message.patienceMicros);
+    case 'timeLeft':
+      return writeId(out.byte(201), message.id).varint(message.number).varint(message.micros);
     case 'endTurn':
       return writeId(out.byte(7), message.id);
     case 'resolve':

@@ -202,6 +202,8 @@ export function readSent(input: Reader) {
       const head = { id: readId(input), number: input.varint() };
       return { kind: 'askTurnIfDenied', ...head, leaseMicros: input.varint(), patienceMicros: input.varint() } as const;
     }
+    case 201:
+      return { kind: 'timeLeft', id: readId(input), number: input.varint(), micros: input.varint() } as const;
     case 7:
       return { kind: 'endTurn', id: readId(input) } as const;
     case 8:

@@ -308,9 +308,14 @@ public final class Server {
         return ready && !shutdown.hasBegun();
     }
 
-    /** Tells whether clients should be sent here: it is ready, or serves what it can while some group is lost. Any thread may ask. */
+    /** Tells whether clients should be sent here: it is ready, or serves what it can while some group is lost or one of its paths is cut. Any thread may ask. */
     public boolean isServing() {
-        return isReady() || (gateway != null && gateway.isReady() && lostGroups() > 0);
+        return isReady() || (gateway != null && gateway.isReady() && (lostGroups() > 0 || goesRoundACut()));
+    }
+
+    /** Its replicas may fall behind their leaders then, but its gateway reaches those by way of a third server. */
+    private boolean goesRoundACut() {
+        return !shutdown.hasBegun() && timeProblem.isEmpty() && paths.hasAnyWayRound();
     }
 
     /** Returns how many data groups seem from here to have no leader. Any thread may ask. */

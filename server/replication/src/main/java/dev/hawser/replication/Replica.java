@@ -14,6 +14,12 @@ public interface Replica {
      */
     void propose(byte[] command);
 
+    /** Tells whether a leader's log is getting on just now, though perhaps only within one large command. */
+    boolean isAdvancing();
+
+    /** Returns the time of the loop before which a leader appends nothing, as it slows its log for a follower. It is usually past. */
+    long restsUntilMicros();
+
     /**
      * Says whether a leader tells its followers of each commit at once, for the rest of its term. That costs a message to each, and pays
      * while they feed gateways. Otherwise the next append tells them, or a notice after {@link ReplicationSettings#commitNoticeMicros}.

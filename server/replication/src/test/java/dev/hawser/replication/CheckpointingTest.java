@@ -12,6 +12,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckpointingTest {
     private static final String CHECKPOINTS = ".*\\.checkpoint";
@@ -63,6 +65,33 @@ class CheckpointingTest {
         cluster.runMillis(5_000);
         assertThat(slow.ledger().count())
                 .isEqualTo(cluster.awaitLeader().ledger().count());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaWhoseCheckpointHangsKeepsItsLogWithinItsHeapAndTheOthersGoOn(boolean leads) {
+        var cluster = Cluster.of(3);
+        cluster.commit(0, 1, 20);
+        Node hung = cluster.nodes().stream()
+                .filter(node -> node.ledger().isLeading() == leads)
+                .findFirst()
+                .orElseThrow();
+        hung.ledger().withRoomForLog(4_000);
+        hung.ledger().setRoomForLongerLog(4_000);
+        hung.disk().stallFilesLike(".*writing");
+
+        int sinceCheckpoint = 0;
+        for (int i = 0; i < 90; i++) {
+            int before = hung.ledger().count();
+            cluster.awaitLeader().propose(0, 500);
+            cluster.runMillis(200);
+            // It leaps when it has fetched a checkpoint, which replaces its log.
+            int gained = hung.ledger().count() - before;
+            sinceCheckpoint = gained > 1 ? 0 : sinceCheckpoint + gained;
+            assertThat(sinceCheckpoint).isLessThan(30);
+        }
+
+        assertThat(cluster.awaitLeader().ledger().count()).isGreaterThan(70);
     }
 
     @Test

@@ -10,7 +10,9 @@ import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class Connection {
 
     private final ConnectionTuning tuning;
     private final Loop loop;
+    private final Queue<Runnable> forNextProbe = new ArrayDeque<>();
     private final Dialer dialer;
     private final Listener listener;
     private final ClientSettings settings;
@@ -425,6 +428,11 @@ public final class Connection {
         }
     }
 
+    /** Runs the task with the next probe, so that what it sends costs a busy gateway no packet of its own. */
+    public void withNextProbe(Runnable task) {
+        forNextProbe.add(task);
+    }
+
     private void probe() {
         if (session != null) {
             session.giveReceipt();
@@ -432,6 +440,9 @@ public final class Connection {
         if (hasOverloadToReport) {
             hasOverloadToReport = false;
             send(new ToGateway.Overloaded());
+        }
+        while (!forNextProbe.isEmpty()) {
+            forNextProbe.remove().run();
         }
         send(new ToGateway.Probe(probes.next(Moment.now(loop))));
     }

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * when a copy goes, and {@link Attempts} what follows from that.
  */
 final class Delivery {
+    /** Nearly every attempt is answered within this part of its time, and so never needs to name its deadline. */
+    private static final int QUIET_PART = 10;
+
     private final Calls calls;
     private final Call call;
     private final Attempts attempts;
@@ -42,6 +45,9 @@ final class Delivery {
     private long probeBeforeCopy;
 
     private long commitTime;
+
+    /** When to tell the gateway of the deadline, if the latest copy is still unanswered. */
+    private long tellTimeLeftAtMicros;
 
     Delivery(Calls calls, Call call, Attempts attempts, Turn turn) {
         this.turn = turn;
@@ -144,6 +150,20 @@ final class Delivery {
         resendAtMicros = calls.loop.nowMicros() + calls.tuning.resendAfterRefusalMicros();
     }
 
+    void tellTimeLeftIfDue(long nowMicros) {
+        if (nowMicros >= tellTimeLeftAtMicros) {
+            tellTimeLeftAtMicros = Long.MAX_VALUE;
+            calls.connection.withNextProbe(this::tellTimeLeft);
+        }
+    }
+
+    private void tellTimeLeft() {
+        if (submission != null && calls.connection.speaks(ToGateway.TimeLeft.FIRST_VERSION)) {
+            long leftMicros = Math.max(0, call.timing.deadlineMicros - calls.loop.nowMicros());
+            calls.connection.send(new ToGateway.TimeLeft(call.id, submission.attempt.number(), leftMicros));
+        }
+    }
+
     void resendIfDue(long nowMicros) {
         if (nowMicros < resendAtMicros) {
             return;
@@ -213,6 +233,7 @@ final class Delivery {
         byte[] message = Objects.requireNonNull(submission).message;
         resendAtMicros = nowMicros + calls.tuning.resendMicros() + message.length;
         probeBeforeCopy = calls.connection.probes().latest();
+        tellTimeLeftAtMicros = nowMicros + (call.timing.deadlineMicros - nowMicros) / QUIET_PART;
         attempts.beforeSendingCopy();
         calls.shortcuts.send(call.id, message);
     }

@@ -70,10 +70,11 @@ final class Timing {
         return leftMicros <= 0 || (!hasNotWaited && leftMicros <= neededForAnswerMicros());
     }
 
-    /** The margin of a short deadline may be less than the link alone takes. */
+    /** The margin of a short deadline may be less than the link alone takes, and any may be less than a busy group does. */
     private long neededForAnswerMicros() {
         long linkMicros = calls.connection.probes().nextRoundTripMicros();
-        return Math.min(calls.answerMicros(), marginMicros() + linkMicros);
+        long busyMicros = calls.admission.isHeldBack() ? busyMarginMicros() : 0;
+        return Math.min(calls.answerMicros(), Math.max(busyMicros, marginMicros() + linkMicros));
     }
 
     boolean hasWaitedForSession() {
@@ -82,7 +83,11 @@ final class Timing {
 
     /** A gateway that is behind can take seconds to answer, so the usual margin would leave many outcomes unknown. */
     boolean isTooLateForABusyGateway() {
-        return deadlineMicros - calls.loop.nowMicros() < allowedMicros / 3;
+        return deadlineMicros - calls.loop.nowMicros() < busyMarginMicros();
+    }
+
+    private long busyMarginMicros() {
+        return allowedMicros / 3;
     }
 
     /** Tells whether no more than so many margins are left. */

@@ -539,6 +539,17 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Says how much longer a call awaits the verdict on an attempt. A gateway that holds the attempt back then refuses it in time. */
+    record TimeLeft(TxId id, int attempt, long micros) implements ToGateway {
+        public static final int FIRST_VERSION = 9;
+
+        @Override
+        public void write(ByteWriter out) {
+            id.write(out.writeByte(201));
+            out.writeVarint(attempt).writeVarint(micros);
+        }
+    }
+
     /** Says how long a turn that came by a shortcut had to wait for the process's other shares. */
     record Waited(TxId id, long micros) implements ToGateway {
         @Override
@@ -651,6 +662,7 @@ public sealed interface ToGateway extends Message {
             case 17 -> new Stay();
             case 18 -> new AskExcerpt(in.readVarint());
             case 19 -> new Hurry(in.readVarint());
+            case 201 -> new TimeLeft(TxId.read(in), in.readInt(), in.readVarint());
             case 20 -> new Waited(TxId.read(in), in.readVarint());
             case 24 -> new MayMove(in.readList(ByteReader::readString));
             case 28 -> new SetAside(in.readList(ByteReader::readInt));

@@ -144,6 +144,7 @@ class WireVectorsTest {
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("askTurnIfDenied", new ToGateway.AskTurnIfDenied(ID, 1, 20_000, 9_800_000));
         messages.put("endTurn", new ToGateway.EndTurn(ID));
+        messages.put("timeLeft", new ToGateway.TimeLeft(ID, 2, 70_000));
         messages.put("resolve", new ToGateway.Resolve(3, ID));
         Slice fingerprint = Slice.of(new Fingerprints().of(attemptWithEverything()));
         messages.put("resolveAnAttempt", new ToGateway.Resolve(3, ID, 2, fingerprint));

@@ -126,6 +126,10 @@ public final class Paths implements Mesh {
         return viaByServer.containsKey(server);
     }
 
+    public boolean hasAnyWayRound() {
+        return !viaByServer.isEmpty();
+    }
+
     /** Returns the paths that are cut, as far as this server and those that it hears can tell. */
     public List<Cut> cuts() {
         return silenceMicrosByCut.entrySet().stream()

@@ -121,7 +121,7 @@ public sealed interface ToHub extends Message {
         }
     }
 
-    /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision. */
+    /** Says that the group is alive and has heard {@code AskLatest}, but that the answer waits for a decision, or behind a large batch. */
     record Reached(int group, long poll) implements ToHub {
         @Override
         public void write(ByteWriter out) {

@@ -43,6 +43,16 @@ final class ReplicationTimer implements StateMachine {
             }
 
             @Override
+            public boolean isAdvancing() {
+                return replica.isAdvancing();
+            }
+
+            @Override
+            public long restsUntilMicros() {
+                return replica.restsUntilMicros();
+            }
+
+            @Override
             public void announceCommits(boolean atOnce) {
                 replica.announceCommits(atOnce);
             }

@@ -106,6 +106,12 @@ final class Checkpointer {
         }
     }
 
+    /** Tells whether the heap has no room for more log until the checkpoint that is under way is durable. It needs no more entries for that. */
+    boolean holdsUpLog() {
+        return (state == State.QUEUED || state == State.WRITING)
+                && logBytes() - 2 * thresholdBytes() > Math.max(machine.roomForLog(), machine.roomForLongerLog());
+    }
+
     private boolean isUrgent() {
         return awaited || log.room() <= context.settings.checkpointEntries() * 3 / 4;
     }

@@ -28,6 +28,7 @@ final class CommandQueue {
     private long windowBytes;
     private int cutOffset;
     private boolean resting;
+    private long restsUntilMicros = Long.MIN_VALUE;
 
     CommandQueue(Context context, Raft raft, Checkpointer checkpointer) {
         ReplicationSettings settings = context.settings;
@@ -68,10 +69,15 @@ final class CommandQueue {
         }
     }
 
-    private void rest(long micros) {
+    long restsUntilMicros() {
+        return restsUntilMicros;
+    }
+
+    private void rest(long wantedMicros) {
+        long micros = Math.min(wantedMicros, context.settings.heartbeatMicros());
         resting = true;
-        context.loop.schedule(
-                Math.min(micros, context.settings.heartbeatMicros()), () -> context.step(() -> resting = false));
+        restsUntilMicros = context.loop.nowMicros() + micros;
+        context.loop.schedule(micros, () -> context.step(() -> resting = false));
     }
 
     /** A checkpoint has to wait for the end of a command, so a command that has begun may use the spare room. */

@@ -21,6 +21,7 @@ final class Following {
 
     private final CheckpointReceiver receiver;
     private final LogPlayer player;
+    private final Checkpointer checkpointer;
     private final Runnable stop;
     private final long bytesAtStart;
     private @Nullable Envelope lastOffer;
@@ -33,6 +34,7 @@ final class Following {
             Election election,
             CheckpointReceiver receiver,
             LogPlayer player,
+            Checkpointer checkpointer,
             Runnable stop) {
 
         this.context = context;
@@ -41,6 +43,7 @@ final class Following {
 
         this.receiver = receiver;
         this.player = player;
+        this.checkpointer = checkpointer;
         this.stop = stop;
         bytesAtStart = raft.log().entriesAfter(raft.log().trimmedIndex()).stream()
                 .mapToLong(Entry::sizeBytes)
@@ -88,7 +91,7 @@ final class Following {
     }
 
     private void onAppend(int leader, int term, Message.Append whole, Message sent) {
-        boolean isFarBehind = player.isFarBehind(bytesAtStart);
+        boolean isFarBehind = player.isFarBehind(bytesAtStart) || checkpointer.holdsUpLog();
         Message.Append append = whole.upTo(
                 raft.log().last().index() + (isFarBehind ? 0 : raft.log().room()));
         List<Entry> entries = append.entries();

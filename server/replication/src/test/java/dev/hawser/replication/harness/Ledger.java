@@ -24,6 +24,7 @@ public final class Ledger implements StateMachine {
     private boolean busy;
     private boolean stalled;
     private int installs;
+    private long roomForLongerLog = Long.MAX_VALUE;
     private long roomForLog;
     private Runnable afterApply = () -> {};
 
@@ -41,6 +42,15 @@ public final class Ledger implements StateMachine {
     @Override
     public long roomForLog() {
         return roomForLog;
+    }
+
+    @Override
+    public long roomForLongerLog() {
+        return roomForLongerLog;
+    }
+
+    public void setRoomForLongerLog(long bytes) {
+        roomForLongerLog = bytes;
     }
 
     public void setBusy(boolean isBusy) {

@@ -106,6 +106,10 @@ public final class SimulatedServer {
         return isUp() && running != null && running.isReady();
     }
 
+    public boolean isServing() {
+        return isUp() && running != null && running.isServing();
+    }
+
     public boolean isStopping() {
         return askedToStop != null && askedToStop.isAlive();
     }

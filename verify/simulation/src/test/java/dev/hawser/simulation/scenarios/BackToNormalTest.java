@@ -25,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Trouble ends when its cause does. Thirty processes go on starting calls whatever happens: in one group, across two, and on a hot
@@ -160,13 +159,12 @@ class BackToNormalTest {
         assertAllCommittedWithin(Micros.ofSeconds(2), first);
     }
 
-    /** About one restart in eight stays below the bound by chance, so this takes several. */
+    /** A single restart can stay below the bound by chance. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-slow-store-stalls-calls.md", withExceptions = AssertionError.class)
     void norStallsOne() {
         for (int restarts = 0; restarts < 6; restarts++) {
             assertAllCommittedWithin(Micros.ofMillis(600), catchUpTooSlowly());
-            stores.forEach(store -> store.process().starve(0));
+            stores.forEach(store -> store.process().stopStarving());
         }
     }
 

@@ -8,7 +8,6 @@ import dev.hawser.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Twenty processes together start 800 calls a second on many keys, whatever happens. All stores are equally short of processor time. */
 class BusyStoresTest {
@@ -29,9 +28,6 @@ class BusyStoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/overloaded-stores-leave-outcomes-unknown.md",
-            withExceptions = AssertionError.class)
     void anOverloadEndsInRefusalsAndLeavesNoOutcomeUnknown() {
         offerWithLag(25_000);
 

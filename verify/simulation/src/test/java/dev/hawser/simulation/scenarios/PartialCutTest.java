@@ -47,6 +47,19 @@ class PartialCutTest {
         story.audit.judge();
     }
 
+    @Test
+    void serversAtBothEndsOfACutPathSayThatTheyServe() {
+        var story = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores());
+        story.passMillis(5_000);
+
+        cut(story, 1, 2);
+
+        for (int second = 0; second < 15; second++) {
+            story.passMillis(1_000);
+            assertThat(story.cluster.servers()).allMatch(SimulatedServer::isServing);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 2, 3", "2, 3, 1", "3, 1, 2"})
     void groupsComeBackAfterARestartWhileTheOtherTwoStoresAreCutOffFromEachOther(int restarted, int one, int other) {

@@ -1,9 +1,12 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 
 /** A session that submits attempts, with its part of the lane's room for them. */
 public final class Committer {
@@ -11,6 +14,9 @@ public final class Committer {
     final BitSet groupsUsed = new BitSet();
 
     final LargeAttempts large;
+
+    /** Its attempts that wait for room in a window. */
+    final Map<TxId, InFlight> heldBack = new HashMap<>();
 
     private final Caller caller;
     private final Budget.Account account;

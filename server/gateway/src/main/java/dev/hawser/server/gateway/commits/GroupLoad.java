@@ -16,7 +16,7 @@ import java.util.Map;
  * <p>Clients hold back long before this. It is for those that don't, and for crowds of which each sends little.
  */
 final class GroupLoad {
-    /** The deadline that the rule is given. An attempt does not name its own, and it waits here with a snapshot that goes stale. */
+    /** The deadline that the rule is given. An attempt comes without its own, and it waits here with a snapshot that goes stale. */
     private static final int LONGEST_WAIT_TICKS = 30;
 
     /** A new leader, whose code is not yet optimised, is up to speed sooner. */
@@ -30,6 +30,9 @@ final class GroupLoad {
 
     /** It is always given so many, as it may not have shown yet what it gets through. */
     private static final int LEAST_AWAITED = 256;
+
+    /** A vote may take so many times as long as usual. */
+    private static final int VOTES_OF_MARGIN = 3;
 
     private final Silence silence;
     private final WaitForecast forecast;
@@ -92,6 +95,11 @@ final class GroupLoad {
     /** Keeps an attempt here, and runs the task once there is room. */
     void holdBack(InFlight flight, Runnable goOn) {
         heldBack.put(flight, goOn);
+    }
+
+    /** Tells whether an attempt could hardly get its verdict by the deadline any more. Once sent, it would end as unknown. */
+    boolean isTooLateFor(long deadlineMicros, long nowMicros) {
+        return nowMicros + silence.repeatMicros() + VOTES_OF_MARGIN * usualMicros >= deadlineMicros;
     }
 
     /** Hears that an attempt has ended, and tells whether any is held back. */

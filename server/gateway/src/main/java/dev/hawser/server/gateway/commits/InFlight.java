@@ -7,6 +7,8 @@ import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.gateway.turns.TurnIfDenied;
@@ -65,6 +67,9 @@ final class InFlight {
 
     /** How many copies of it have come in this session. Its process believes a refusal only if each of them gets one. */
     int copies = 1;
+
+    /** When its process stops waiting for the verdict, if it has said so. */
+    long deadlineMicros = Long.MAX_VALUE;
 
     /** When to stop waiting for a better reason for its denial. */
     long denyAtMicros = Long.MAX_VALUE;
@@ -208,6 +213,9 @@ final class InFlight {
         private long sentAtMicros;
         private long repeatMicros;
 
+        /** The hub's last poll that may have reached the leader before the latest copy. */
+        private long pollBeforeArrival;
+
         Request(int group, GroupLoad load, @Nullable Bundler bundler, List<Bookmark> bookmarks, ToGroup message) {
             this.bundler = bundler;
             this.group = group;
@@ -261,17 +269,27 @@ final class InFlight {
                             && about.attempt().parts() instanceof EncodedParts parts
                     ? parts.encoded().length()
                     : 0;
+            if (routes.mayBeOnItsWay(group, bytes, nowMicros - sentAtMicros)) {
+                pollBeforeArrival = routes.hub().poll();
+                return;
+            }
             long transferMicros = (long) sendings * bytes / SLOWEST_BYTES_PER_MICRO;
             if (awaited
                     && nowMicros - sentAtMicros >= patienceMicros + transferMicros
                     && (bundler == null || bundler.isWorthRepeating(placeInBundles))
-                    && !routes.mayBeOnItsWay(group, bytes, nowMicros - sentAtMicros)) {
+                    && (bytes < Mesh.LARGE_MESSAGE_BYTES || isOvertaken(routes))) {
                 repeatMicros = Math.min(2 * repeatMicros, mostMicros);
                 send(routes, nowMicros);
             }
         }
 
+        /** Polls are answered through the log. Until a later one is, the attempt may be what the group is replicating or feeding. */
+        private boolean isOvertaken(Routes routes) {
+            return routes.hub().progress(group).latestAfter(pollBeforeArrival) != GroupProgress.UNKNOWN;
+        }
+
         private void send(Routes routes, long nowMicros) {
+            pollBeforeArrival = routes.hub().poll();
             sendings++;
             sentAtMicros = nowMicros;
             if (bundler != null) {

@@ -132,6 +132,8 @@ final class Session implements Caller, Fetches.Reader {
             services.turns().ask(turnTaker, ask, bytes);
         } else if (message instanceof ToGateway.AskTurnIfDenied ask) {
             services.turns().askIfDenied(turnTaker, ask);
+        } else if (message instanceof ToGateway.TimeLeft left) {
+            services.commits().take(committer, left);
         } else if (message instanceof ToGateway.EndTurn end) {
             services.turns().end(this, end.id());
         } else if (message instanceof ToGateway.Acknowledge last) {

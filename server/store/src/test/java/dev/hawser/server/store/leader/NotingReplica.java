@@ -17,6 +17,16 @@ final class NotingReplica implements Replica {
     }
 
     @Override
+    public boolean isAdvancing() {
+        return false;
+    }
+
+    @Override
+    public long restsUntilMicros() {
+        return Long.MIN_VALUE;
+    }
+
+    @Override
     public void announceCommits(boolean atOnce) {}
 
     @Override
