@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
+import dev.hawser.Ref;
 import dev.hawser.Resolution;
+import dev.hawser.SharedMap;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
@@ -31,6 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** An operator's recoveries of real servers, by the commands in the guide. */
 @Timeout(300)
 class RecoverTest {
+    record Slot(Ref<String> ship) {}
+
     private static final int MOVES = 20;
 
     private final Path folder;
@@ -123,7 +127,10 @@ class RecoverTest {
         TransactionId unused;
         try (Hawser hawser = Hawser.connect(cluster.addresses())) {
             unused = hawser.newTransactionId();
+            referToDeletedShare(hawser);
         }
+        Path backup = folder.resolve("before.backup");
+        hawser("backup", "-c", cluster.addresses(), backup).succeeded();
         assertThat(step("seal", 1, "1.sealed").failed()).contains("in use");
         cluster.servers().forEach(ServerProcess::kill);
         cluster.server(3).wipe();
@@ -154,6 +161,15 @@ class RecoverTest {
             assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Committed.class);
             assertThat(hawser.resolve(unused)).isInstanceOf(Resolution.NothingWritten.class);
         }
+        // This is refused unless every entry of the share, the dead reference too, would stay as it is.
+        hawser("restore", "-c", cluster.addresses(), backup, "--shares", "yard").succeeded();
+    }
+
+    private static void referToDeletedShare(Hawser hawser) {
+        Ref<String> ship = hawser.create("call").map("ships", String.class).ref("ship");
+        SharedMap<String, Slot> slots = hawser.open("yard").map("slots", Slot.class);
+        hawser.runAsync(tx -> slots.put(tx, "A1", new Slot(ship))).join();
+        hawser.delete("call");
     }
 
     private void recoverFromOneOldFolder(Thread follower) throws InterruptedException {

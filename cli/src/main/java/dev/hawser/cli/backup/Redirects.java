@@ -38,14 +38,15 @@ final class Redirects {
             String name = targets.get(position);
             if (name != null) {
                 newNames.put(share, name);
+                foreign.remove(share);
             } else if (foreign.contains(share)) {
                 outside.add(share);
             }
         }
-        if (!outside.isEmpty()
+        if (!foreign.isEmpty()
                 && manifest.history() == Futures.await(hawser.feeds().history())) {
             // A recovered cluster has another id, and goes on counting.
-            outside.forEach(foreign::remove);
+            foreign.clear();
             outside.clear();
         }
         if (!outside.isEmpty() && rule == null) {
@@ -59,6 +60,7 @@ final class Redirects {
         for (ShareIdentity share : outside) {
             if (rule != null && rule.keepsAlive(share, here)) {
                 newNames.put(share, share.name());
+                foreign.remove(share);
             }
         }
         if (Set.copyOf(newNames.values()).size() < newNames.size()) {
@@ -66,7 +68,6 @@ final class Redirects {
                     "--as gives a share the name of another that the restored ones refer to. Choose another name.");
         }
         generations = new Generations(hawser, newNames.values());
-        foreign.removeAll(newNames.keySet());
         dead = DeadGenerations.of(foreign);
     }
 
