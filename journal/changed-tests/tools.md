@@ -8,3 +8,4 @@
 | `BulkCopiesTest`, the two former expected failures, and `ContinuousBackupTest.aReferenceOutOfTheRestoredShares...` | They give `--references`, and one first demands the refusal without it. What they demand of the references is the same | No rule can tell a successor from an unrelated cluster |
 | `BulkCopiesTest.aRestoreWritesNoHalfOfALease` and `noImportOrRestoreGivesALeaseBack` | They demand both halves under another token, and no longer neither. The next holder first deletes the entry | They demanded the loss of a confirmed entry |
 | `LargeSharesTest.sharesThatFilledThirtyStoresExactly...`, a former expected failure | It demands that the plan fits the room that a restore has, and no longer the one perfect plan | The fix is that room, which `FullRestoreTest` checks |
+| `CsvTest.anEarlyEmptyRowAmongLikeEntriesNeedsNoOption`, now `...LosesNone` | Its tables must be refused, and give the same entries with `--header 1`. The demand for no option is now an expected failure | The guess that met it stored the header `crane,shift1,shift2` as an entry |

@@ -52,21 +52,6 @@ final class CsvTable {
                             + 1);
         }
 
-        /** Tells whether both have codes or dates of one form, such as A1 and B12, and digits nowhere else. A header is unlike its entries. */
-        boolean isLike(Row other) {
-            List<Integer> telling = IntStream.range(0, Math.min(cells.size(), other.cells.size()))
-                    .filter(i -> !cells.get(i).isBlank() && !other.cells.get(i).isBlank())
-                    .filter(i -> formOf(i).contains("0") || other.formOf(i).contains("0"))
-                    .boxed()
-                    .toList();
-            return telling.stream().allMatch(i -> formOf(i).equals(other.formOf(i)))
-                    && telling.stream().anyMatch(i -> !formOf(i).equals("0"));
-        }
-
-        private String formOf(int column) {
-            return cells.get(column).strip().replaceAll("\\p{L}+", "a").replaceAll("\\d+", "0");
-        }
-
         boolean hasValue() {
             return cells.stream().anyMatch(CsvColumn::isValue);
         }
@@ -207,8 +192,7 @@ final class CsvTable {
             if (row.followsEmptyRow
                     && !isDoubleSpaced
                     && row.filled() >= header.filled()
-                    && !row.names().equals(header.names())
-                    && !isLikeItsNeighbour(row)) {
+                    && !row.names().equals(header.names())) {
                 throw file.badLine(
                         header.line,
                         "this may be the header, or a title above the header on line %d. Give --header %d or --header %1$d"
@@ -220,13 +204,6 @@ final class CsvTable {
                     header.line,
                     "it has values where a header has names. Add a header, or give its line with --header");
         }
-    }
-
-    /** The row above may be a title, so it counts only at the table's end. */
-    private boolean isLikeItsNeighbour(Row row) {
-        int index = firstRows.indexOf(row);
-        int neighbour = index + 1 < firstRows.size() ? index + 1 : index - 1;
-        return neighbour >= 0 && row.isLike(firstRows.get(neighbour));
     }
 
     /** Names the lines that are left out, once all rows have been visited. */
