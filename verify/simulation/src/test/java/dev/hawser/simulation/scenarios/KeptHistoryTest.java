@@ -92,6 +92,30 @@ class KeptHistoryTest extends FeedStory {
         assertThat(readAll(open(story.connect(), "billing"))).hasSize(150);
     }
 
+    @Test
+    void andForASoleFormerHolderThatHasYetToStart() {
+        story = new Scenario(1, 3, 3);
+        write(story.connect(), "share2", 150, 2_000);
+        List<Integer> former = holdersOf(3);
+        Order removal = Order.forServer(former.get(0));
+        Runnable fetch = holdUpFetching();
+        new Operator(story).order("remove", removal);
+        story.passMillis(10_000);
+        installRecovery(story.cluster.servers());
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.server(former.get(0)).kill();
+        fetch.run();
+        story.passMillis(10_000);
+        var operator = new Operator(story);
+        operator.order("remove", removal);
+        story.passMillis(30_000);
+
+        assertThat(isMember(operator.status(), former.get(0))).isTrue();
+        story.cluster.server(former.get(0)).start();
+        awaitRemoval(operator, former);
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(150);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, false", "1, true", "3, false", "3, true"})
     void aFullStoreDropsItsOldestHistoryForAnotherGroupsNewest(int replicas, boolean merges) {

@@ -53,12 +53,12 @@ public final class Handover {
                 .anyMatch(group -> !isHandedOver(group, layout) || mayBeOnSilentStores(group, layout));
     }
 
-    /** Tells whether a recovered cluster still needs the group's former holders. One that has yet to start counts until it is to be removed. */
+    /** Tells whether a recovered cluster still needs the group's former holders. One that has yet to start counts too. */
     boolean holdsUpRecovery(Layout layout) {
         boolean isUnderWay = holdsUpMove(layout);
         Map<Integer, Holdings> answers = poll.currentSince(sinceMicros);
         boolean isAnyAbsent = layout.members().stream()
-                .filter(store -> store.standing() != ServerEntry.Standing.LEAVING)
+                .filter(store -> isAwaited(store, layout))
                 .map(ServerEntry::id)
                 .filter(layout.storeSet().members()::contains)
                 .anyMatch(store ->
@@ -68,6 +68,11 @@ public final class Handover {
                         && layout.storeSet().isFirst()
                         && answers.values().stream()
                                 .anyMatch(answer -> !answer.of(keeper).wanted().isEmpty()));
+    }
+
+    /** A silent store that is to be removed is taken to be gone, unless nobody else can have its history. */
+    private static boolean isAwaited(ServerEntry store, Layout layout) {
+        return store.standing() != ServerEntry.Standing.LEAVING || layout.replicas() == 1;
     }
 
     private void begin(Layout layout) {
@@ -130,13 +135,13 @@ public final class Handover {
 
     /**
      * The directory forgets who held a retired group, but they are all in the set of stores until the merge has ended. So a majority of them
-     * has been heard if few enough of that set are silent. One that is to be removed counts only if it had the sole replica.
+     * has been heard if few enough of that set are silent.
      */
     private boolean mayBeOnSilentStores(int group, Layout layout) {
         Map<Integer, Holdings> answers = poll.currentSince(sinceMicros);
         long silent = layout.members().stream()
                 .filter(store -> layout.storeSet().members().contains(store.id()) && !answers.containsKey(store.id()))
-                .filter(store -> store.standing() != ServerEntry.Standing.LEAVING || layout.replicas() == 1)
+                .filter(store -> isAwaited(store, layout))
                 .count();
         return layout.groupCount() == 1
                 && 2 * silent > layout.replicas()
