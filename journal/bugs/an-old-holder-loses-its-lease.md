@@ -17,7 +17,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 To have the leader remember who wrote the note was not built. It would know nothing of leases from before the upgrade.
 
-**Cost.** Such a write takes one more round trip to the leader, and a rival's takes 0.2 s more. TypeScript of 0.4.0 speaks of a lease to a new gateway only when that is due. So with a time to live of over a minute, a change soon after a reconnect can be refused, with the lease intact.
+**Cost.** Such a write takes one more round trip to the leader, and a rival's takes 0.2 s more. TypeScript of 0.4.0 speaks of a lease to a new gateway only when that is due. So with a time to live of over half a minute, a change soon after a reconnect [can be refused](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md), with the lease intact.
 A process of 0.4.0 that reads its own lease's note and writes the entry counts as the holder, whichever of its `Lease` objects it used. The two send the same bytes. No format has changed.
 
 **Test.** `LeaseTest.aHolderOfTheLastReleaseKeepsItWhenItChangesItsValue` fails without the fix. `aRivalOfTheLastReleaseKeepsWhatItWritesAfterALook` holds the other side.

@@ -287,6 +287,33 @@ class LeaseTest {
         assertThat(rival.isTaken()).isTrue();
     }
 
+    @Test
+    void soonAfterAReconnectItsWriteOverALongLeaseHasAKnownOutcome() {
+        assertThat(writeOverALongLeaseAfterAReconnect()).isNotInstanceOf(Outcome.Unknown.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md",
+            withExceptions = AssertionError.class)
+    void andCommits() {
+        assertThat(writeOverALongLeaseAfterAReconnect()).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static Outcome<?> writeOverALongLeaseAfterAReconnect() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story, Duration.ofHours(1), story.connect());
+        Controller rival = ofTheLastRelease(story, new AtomicBoolean());
+        holder.tryAcquire();
+        story.cluster.links().reset(rival.client.name());
+        story.passMillis(5_000);
+
+        return story.await(rival.client.hawser().runAsync(tx -> {
+            rival.lease.tryAcquire(tx, "rival");
+            rival.cranes.put(tx, "QC1", "by hand");
+        }));
+    }
+
     /** Returns one that speaks the oldest protocol, and guards no token. */
     private static Controller ofTheLastRelease(Scenario story, AtomicBoolean isQuiet) {
         SimulatedClient client = story.cluster.newClient(20, story.cluster.gateways());

@@ -156,8 +156,7 @@ final class LeaseProofs {
                     || committer.caller().isClosed()
                     || loop.nowMicros() - askedAtMicros >= LONGEST_WAIT_MICROS) {
                 // What a shortcut refuses is sent by the main session, which hears of the leases.
-                committer.account().giveBack(bytes);
-                answer.fail(UNKNOWN_HOLDER);
+                refuse();
             } else {
                 var fetch = new ToGateway.Fetch(
                         0, share.name(), share.generation(), snapshot, false, Selection.of(next.note));
@@ -175,12 +174,22 @@ final class LeaseProofs {
                     guards.add(new Guard.Matches(put.key(), put.object()));
                     parts.set(left.element().part, new Part(part.share(), part.reads(), guards, part.writes()));
                 } else if (note != null && mayYetHearOf(note, askedAtMicros)) {
-                    tryAgain();
+                    if (isJustAsked(askedAtMicros) || surelyHeardAtMicros(note) - askedAtMicros < LONGEST_WAIT_MICROS) {
+                        tryAgain();
+                    } else {
+                        // A wait would draw further copies of the attempt, and leave its outcome unknown.
+                        refuse();
+                    }
                     return;
                 }
             }
             left.remove();
             goOn();
+        }
+
+        private void refuse() {
+            committer.account().giveBack(bytes);
+            answer.fail(UNKNOWN_HOLDER);
         }
 
         private void tryAgain() {
@@ -193,11 +202,15 @@ final class LeaseProofs {
      * times in each time to live.
      */
     private boolean mayYetHearOf(LeaseNote note, long askedAtMicros) {
-        if (loop.nowMicros() - askedAtMicros < fetches.routes().silence().repeatMicros()) {
-            return true;
-        }
-        return isResumed
-                && loop.nowMicros() - beganAtMicros
-                        < Micros.ofMillis(Math.min(note.ttlMillis(), LeaseNote.MAX_TTL_MILLIS)) / 2;
+        return isJustAsked(askedAtMicros) || (isResumed && loop.nowMicros() < surelyHeardAtMicros(note));
+    }
+
+    private boolean isJustAsked(long askedAtMicros) {
+        return loop.nowMicros() - askedAtMicros < fetches.routes().silence().repeatMicros();
+    }
+
+    private long surelyHeardAtMicros(LeaseNote note) {
+        long ttlMicros = Micros.ofMillis(Math.min(note.ttlMillis(), LeaseNote.MAX_TTL_MILLIS));
+        return beganAtMicros + Math.min(ttlMicros / 2, ttlMicros / 8 + LONGEST_WAIT_MICROS / 2);
     }
 }
