@@ -23,3 +23,8 @@ What it does not show:
 - The rate was a few hundred commits a second, and the history was partly deletes. No real heap has been filled with outcomes alone.
 - One constant changed afterwards: the budgets for work in progress grew by a third. The load has no commit that comes near them. [Large commits](bugs/large-commits-overrun-a-small-heap.md) were tried apart, for under a minute at a time.
 - Thousands of sessions on so small a heap were not tried. Each may still hold 256 KB of unread replies outside the account.
+
+## Every kind of request in a crowd
+
+`EveryRequestInACrowdTest` has 40 sessions, or 100 HTTP callers, send each row of `LargestRequests` to a store and a gateway of 256 MB. No server exited. It found [uploads that were cut off](bugs/a-crowd-of-http-uploads-is-cut-off.md).
+One run against a single server with both roles, whose data took 45% of its heap, passed too. The rows run one after another, so it does not show that all budgets fit when they are full at once.

@@ -10,4 +10,4 @@ Reports: K21. Harm: broken promise. State: not reproduced.
 
 On five real cores, `peak --gateways 2 --scale 0.01 --rate 5 --writers 4 --fault freeze-server` made 3,004 commits a second, stalled for 513 ms and failed no call. That is one run at a twentieth of the port's load, and neither try had 400 writers on one object.
 
-**Test.** `BusyStoresTest.aFrozenLeaderFailsNoCallThoughTheStoresAreNearTheirLimit` passes.
+**Test.** `BusyStoresTest.aFrozenLeaderFailsNoCallThoughTheStoresAreNearTheirLimit` passes, with twelve of twelve seeds.

@@ -12,6 +12,9 @@ Reports: K20. Harm: broken promise. State: open.
 
 **What did not show.** The limits say that any writer can keep the others waiting with several turns in a row. We had 1 to 14 processes take turns of 0.9 to 9.9 s without a break. A quick writer never waited for more than one of them, and all its calls committed. A forged client was not tried.
 
-**Why it is open.** Ending a rest for a ticket that is about to run out would give a steady crowd of slow writers nearly all of the key's time. That breaks the other half of the promise, that throughput holds.
+**What we tried.** We shortened each rest so that a round of the waiting slow tickets fitted their patience. In 30 s of the story no distant call then failed, against 26. But the near writers fell from 108 commits a second to 12, where the full rests leave them 73. So it was not kept.
+
+**Why no fix keeps the promises.** Twelve writers that each hold the key for 0.6 s, once in every deadline of 10 s, take 72% of its time in any order. The promises give slow writers a third, and say that throughput holds. A third is five or six such turns in a deadline, so the other calls must run out of time.
+None of those processes starves, as each keeps its place. A single burst of slow writers could be served on credit, which was not tried.
 
 **Test.** `SlowHolderTest.noDistantWriterRunsOutOfTimeWhileNearOnesPassAgainAndAgain` is expected to fail.
