@@ -10,6 +10,6 @@ Reports: none. Harm: crash. State: fixed.
 
 **Fix.** A store notes on its disk how far it has given up each group's history, and a replay does not make that again. It also notes whether no consumer held anything back, which covers a burst that was logged and never recorded. For that, every store whose disk is smaller than `history.size` asks about the consumers twice a second. We did not go by the store's own replica of group 1, as early in a replay that lacks the consumers that were created later.
 
-**Cost.** The folder has new, empty files. A store that is 16 MB beyond its room applies nothing for up to a second, until it has made room or has writes refused.
+**Cost.** The folder has new, empty files. A store that is 16 MB beyond its room [pauses](a-full-store-that-catches-up-stops-for-good.md).
 
 **Test.** `FullDisksTest.aReplayKeepsTheHistoryWithinTheDisk` and `soDoesAReplayOfCommitsThatWereNeverRecorded`.

@@ -184,7 +184,14 @@ public final class Rebuild {
                 .forEach((number, group) ->
                         kept.add(new CarriedHistory.Kept(number, group.recordedAfter(), keepersOf(number))));
         var recovered = new RecoveredCluster(
-                into, directory().cluster(), sources(), first.directory(), sections, historySection, kept);
+                into,
+                directory().cluster(),
+                sources(),
+                first.directory(),
+                sections,
+                historySection,
+                kept,
+                Objects.requireNonNull(groups.get(1)).unreadAfter());
         writer.finish(recovered.manifest());
         return recovered;
     }

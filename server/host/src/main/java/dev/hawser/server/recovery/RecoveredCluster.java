@@ -25,6 +25,7 @@ import java.util.Objects;
  * @param sections where each group's checkpoint is, by number
  * @param historySection where the history of the replayed logs is
  * @param kept how much of the earlier history stays in which folders
+ * @param unreadAfter no consumer needs the history up to this time
  */
 public record RecoveredCluster(
         Archive archive,
@@ -33,7 +34,8 @@ public record RecoveredCluster(
         Directory directory,
         List<Long> sections,
         long historySection,
-        List<CarriedHistory.Kept> kept) {
+        List<CarriedHistory.Kept> kept,
+        long unreadAfter) {
     static final String KIND = "recovered cluster of Hawser, format 2";
 
     /** Keeps the files of a sealed folder elsewhere. */
@@ -48,6 +50,7 @@ public record RecoveredCluster(
         out.writeList(sections, (Long section, ByteWriter list) -> list.writeVarint(section));
         return out.writeVarint(historySection)
                 .writeList(kept, CarriedHistory.Kept::write)
+                .writeVarint(unreadAfter)
                 .toArray();
     }
 
@@ -61,7 +64,8 @@ public record RecoveredCluster(
                         Directory.read(in),
                         in.readList(ByteReader::readVarint),
                         in.readVarint(),
-                        in.readList(CarriedHistory.Kept::read)));
+                        in.readList(CarriedHistory.Kept::read),
+                        in.hasMore() ? in.readVarint() : 0));
     }
 
     /**
@@ -123,7 +127,7 @@ public record RecoveredCluster(
                     .filter(directory.layout()::isRetired)
                     .forEach(held::add);
         }
-        history.complete(archive.section(historySection), held);
+        history.complete(archive.section(historySection), held, unreadAfter);
         disk.open(new FolderLabel(directory.cluster(), server).name()).close();
         disk.syncFolder();
         disk.delete(FolderLabel.INSTALLING);

@@ -336,6 +336,9 @@ public final class StoreGroup {
 
         @Override
         public boolean mayApply() {
+            if (history.isShortOfRoom()) {
+                state.catchUp();
+            }
             return history.mayBeginBatch();
         }
 

@@ -15,10 +15,12 @@ import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -233,6 +235,47 @@ class FullDisksTest extends FeedStory {
         store.start();
 
         assertThat(mostBytesSoonOn(store)).isLessThan(DISK_BYTES);
+    }
+
+    @Test
+    void soDoesCatchingUpWithWhatOthersKeepForAConsumer() {
+        story = new Scenario(Shape.plain(3, 3, 1).with(ReplicationSettings.defaults()));
+        SimulatedServer store = story.cluster.server(story.leaderOf("share0").id() % 3 + 1);
+        store.disk().setCapacity(100 << 20);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        SharedMap<String, Plan> plans = withALargePlan(client);
+        store.kill();
+        patchOften(client, plans);
+
+        store.start();
+        List.of("objects-0", "objects-1").forEach(loop -> store.process().stall(loop, Micros.ofSeconds(2)));
+
+        assertThat(mostBytesSoonOn(store)).isLessThan(100 << 20);
+    }
+
+    @Test
+    void soDoesARecovery() {
+        story = new Scenario(Shape.plain(1, 1, 1).with(ReplicationSettings.defaults()));
+        SimulatedServer store = story.cluster.stores().get(0);
+        store.disk().setCapacity(DISK_BYTES);
+        SimulatedClient client = story.connect();
+        patchOften(client, withALargePlan(client));
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        List<SimulatedServer> servers = story.cluster.servers();
+        servers.forEach(recovery::seal);
+
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+
+        assertThat(store.disk().bytesIn("")).isLessThan(DISK_BYTES);
+    }
+
+    private void patchOften(SimulatedClient client, SharedMap<String, Plan> plans) {
+        for (int i = 0; i < 150; i++) {
+            Update patch = Update.set("step", i);
+            assertThat(story.await(client.hawser().runAsync(tx -> plans.update(tx, "p", patch))))
+                    .isInstanceOf(Outcome.Committed.class);
+        }
     }
 
     private SharedMap<String, Plan> withALargePlan(SimulatedClient client) {

@@ -6,8 +6,10 @@ import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 
@@ -63,8 +65,8 @@ public final class CarriedHistory {
         return staying;
     }
 
-    /** Adds what the {@link OfflineHistory} has of these groups, once the other old files have left. */
-    public void complete(Archive.Source replayed, List<Integer> ownGroups) throws IOException {
+    /** Adds what the {@link OfflineHistory} has of these groups, once the other old files have left. For want of room, it gives up commits up to the time. */
+    public void complete(Archive.Source replayed, List<Integer> ownGroups, long unreadAfter) throws IOException {
         for (String name : shortenedCopies()) {
             disk.rename(name, name.substring(SHORTENED.length()));
         }
@@ -80,12 +82,25 @@ public final class CarriedHistory {
                 blocks.computeIfAbsent(in.readInt(), unused -> new ArrayList<>())
                         .add(Block.read(in, piece));
             }
+            makeRoom(unreadAfter);
             for (int group : ownGroups) {
                 historyOf(group).add(blocks.getOrDefault(group, List.of()));
             }
         });
         for (GroupHistory history : groups.values()) {
             history.sync();
+        }
+    }
+
+    private void makeRoom(long unreadAfter) throws IOException {
+        while (disk.freeBytes() < Retention.LEAST_FREE_BYTES) {
+            Optional<GroupHistory> oldest = groups.values().stream()
+                    .filter(history -> history.oldest() != null && Retention.endOfOldest(history) <= unreadAfter)
+                    .min(Comparator.comparingLong(Retention::endOfOldest));
+            if (oldest.isEmpty()) {
+                return;
+            }
+            oldest.get().dropOldest();
         }
     }
 

@@ -37,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -65,6 +66,8 @@ public final class HistoryService {
 
     /** A store must have had the time to hear that it may give up its oldest history, before it has writes refused. */
     private static final int OVER_ROOM_TICKS = 10;
+
+    private static final long LITTLE_ROOM_BYTES = 1 << 30;
 
     private static final int MAX_REQUESTS = 2 * ConsumerEntry.MAX_COUNT;
 
@@ -104,6 +107,7 @@ public final class HistoryService {
     private ConsumerLags lags = new ConsumerLags(0, group -> List.of(), Map.of(), 0);
     private long ticks;
     private long ticksOverRoom;
+    private long ticksFarOverRoom;
     private long scrubAtTick;
     private long scrubbed;
     private long troubleUntilTick;
@@ -124,8 +128,8 @@ public final class HistoryService {
     /** Whether new blocks may be dropped if the disk has no room for them. */
     private volatile boolean isAllSpare;
 
-    /** Whether the replicas wait, as a burst could fill the disk before room is made or writes are refused. */
-    private volatile boolean awaitsRoom;
+    /** What the replicas may record until the next tick. A burst or a replay could fill the disk before room is made or writes are refused. */
+    private final AtomicLong allowedBytes = new AtomicLong();
 
     private volatile HistoryReport report = HistoryReport.NONE;
 
@@ -179,6 +183,7 @@ public final class HistoryService {
         }
         loadedGroups = new TreeMap<>(groups);
         retention.measure();
+        allowedBytes.set(retention.bytesUntilFarOverRoom());
     }
 
     /** After a failed write or sync, only the log has what was dropped. So the server must stop, and replay that at its next start. */
@@ -246,6 +251,7 @@ public final class HistoryService {
                     @Override
                     public void add(Block block) {
                         if (!notes.wasGivenUp(group, block.summary())) {
+                            allowedBytes.addAndGet(-block.records().length());
                             intake.add(block);
                         }
                     }
@@ -260,7 +266,12 @@ public final class HistoryService {
 
             @Override
             public boolean mayBeginBatch() {
-                return !awaitsRoom && intake.mayBeginBatch();
+                return (isAllSpare || allowedBytes.get() >= 0) && intake.mayBeginBatch();
+            }
+
+            @Override
+            public boolean isShortOfRoom() {
+                return !isAllSpare && allowedBytes.get() < LITTLE_ROOM_BYTES;
             }
 
             @Override
@@ -563,10 +574,14 @@ public final class HistoryService {
             poll.askAtOnce();
         }
         poll.tick(retention.hasSmallDisk() || !allConsumers().isEmpty());
-        boolean lacksRoom = retention.isFarOverRoom()
-                || (retention.isOverRoom() && groups.values().stream().anyMatch(lastCopy::isIn));
+        boolean hasLastCopy = retention.isOverRoom() && groups.values().stream().anyMatch(lastCopy::isIn);
+        boolean lacksRoom = retention.isFarOverRoom() || hasLastCopy;
         ticksOverRoom = lacksRoom && lastCopy.knowsConsumers() ? ticksOverRoom + 1 : 0;
-        awaitsRoom = retention.isFarOverRoom() && ticksOverRoom > 0 && !refusesWrites();
+        ticksFarOverRoom = retention.isFarOverRoom() ? ticksFarOverRoom + 1 : 0;
+        // Room may be made only by what the replicas have yet to apply, such as a consumer's removal.
+        boolean isWorthWaiting =
+                ticksFarOverRoom * silence.tickMicros() < silence.patienceMicros() && !(hasLastCopy && refusesWrites());
+        allowedBytes.set(isWorthWaiting ? retention.bytesUntilFarOverRoom() : Long.MAX_VALUE);
         if (refusesWrites()) {
             catalog.servers().forEach(server -> send(Mailbox.ofServer(server), new ToServer.HistoryFull()));
         }

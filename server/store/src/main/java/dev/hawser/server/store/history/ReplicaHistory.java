@@ -13,6 +13,9 @@ public interface ReplicaHistory {
     /** Tells whether the replica may apply another batch. If not, it must ask again soon. */
     boolean mayBeginBatch();
 
+    /** Tells whether it has so little disk that it must have been shown all earlier batches before it is asked about the next. */
+    boolean isShortOfRoom();
+
     /** Starts to make all that has been recorded durable. The result tells any thread whether it is, but for what a full disk could not take. */
     BooleanSupplier sync();
 

@@ -83,7 +83,7 @@ final class Retention {
         }
     }
 
-    private static long endOfOldest(GroupHistory history) {
+    static long endOfOldest(GroupHistory history) {
         Segment oldest = history.oldest();
         return oldest == null ? Long.MAX_VALUE : oldest.summary().endTime();
     }
@@ -114,7 +114,11 @@ final class Retention {
     }
 
     boolean isFarOverRoom() {
-        return bytes - UNCONFIRMED_BYTES > roomOnDisk;
+        return bytesUntilFarOverRoom() < 0;
+    }
+
+    long bytesUntilFarOverRoom() {
+        return roomOnDisk + UNCONFIRMED_BYTES - bytes;
     }
 
     /** Tells whether the disk has less room than the history is set to take. */

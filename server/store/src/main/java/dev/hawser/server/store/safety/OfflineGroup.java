@@ -84,6 +84,14 @@ public final class OfflineGroup implements SealedLog.Player {
         return recordedAfter < 0 ? state.index : recordedAfter;
     }
 
+    /** Returns the time of its earliest consumer, or the highest of all. */
+    public long unreadAfter() {
+        return state.consumers.all().stream()
+                .mapToLong(consumer -> Math.max(0, consumer.position().wholeTime()))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     /** Leaves a batch out of the history, so that a consumer gets all up to the time, and is then told that it may have missed commits. */
     public void leaveGapAfter(long time) {
         log(time, List.of());
