@@ -18,13 +18,10 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.YearMonth;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
@@ -37,10 +34,6 @@ import java.util.stream.Stream;
  * sort as it does. A record gives the parts of its components in their order, and anything else gives one part.
  */
 final class KeyClass<K> {
-    /** {@link Instant#toString} leaves out a fraction of zero, and would then sort after the rest of its second. */
-    private static final DateTimeFormatter INSTANT =
-            new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
-
     private static final Map<Class<?>, Splitter> SCALARS = Map.ofEntries(
             Map.entry(String.class, new Scalar(Part.STRING, key -> (String) key)),
             Map.entry(UUID.class, new Scalar(Part.UUID, key -> (UUID) key)),
@@ -50,7 +43,7 @@ final class KeyClass<K> {
             Map.entry(LocalDateTime.class, new Scalar(Part.DATE_TIME, key -> dated(key.toString()))),
             Map.entry(YearMonth.class, new Scalar(Part.MONTH, key -> dated(key.toString()))),
             Map.entry(LocalTime.class, new Scalar(Part.TIME, Object::toString)),
-            Map.entry(Instant.class, new Scalar(Part.INSTANT, key -> dated(INSTANT.format((Instant) key)))));
+            Map.entry(Instant.class, new Scalar(Part.INSTANT, key -> dated(Part.INSTANT.spell(key)))));
 
     private static final ByClass<KeyClass<?>> BY_CLASS = new ByClass<>() {
         @Override

@@ -130,7 +130,7 @@ public final class KeyTypeCheck {
         return true;
     }
 
-    /** A copy of ranges also has all keys of other forms. A stray one of those must not outweigh the keys that were asked for. */
+    /** A copy of ranges also has all keys of other forms. A stray one of those must not outweigh the proper keys, though those lie outside. */
     private @Nullable Key sampleIn(ShareCopy copy) {
         Key first = sampleIn(copy.contents()::anyKeyIn);
         return first == null || copy.ranges().firstOutside(first) == null
@@ -139,7 +139,7 @@ public final class KeyTypeCheck {
                         .map(copy.contents()::anyKeyIn)
                         .filter(Objects::nonNull)
                         .findFirst()
-                        .orElse(first);
+                        .orElse(form != null && copy.metForms().contains(form) ? null : first);
     }
 
     private @Nullable Key sampleIn(Function<KeyRange, @Nullable Key> anyKeyIn) {

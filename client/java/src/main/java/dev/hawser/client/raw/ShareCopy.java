@@ -11,8 +11,10 @@ import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.KeyForm;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class ShareCopy implements ShareReader {
     private final Contents objects;
     private final List<Doubt> doubts;
     private final KeyRanges ranges;
+    private final Set<KeyForm> metForms;
 
     /** Stands for this copy, and keeps none of its objects alive. */
     final Object token = new Object();
@@ -32,10 +35,17 @@ public final class ShareCopy implements ShareReader {
 
     /** Takes the objects, and the doubts that are among them. */
     public ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts) {
-        this(name, generation, objects, doubts, KeyRanges.ALL);
+        this(name, generation, objects, doubts, KeyRanges.ALL, Set.of());
     }
 
-    private ShareCopy(String name, long generation, Contents objects, List<Doubt> doubts, KeyRanges ranges) {
+    private ShareCopy(
+            String name,
+            long generation,
+            Contents objects,
+            List<Doubt> doubts,
+            KeyRanges ranges,
+            Set<KeyForm> metForms) {
+        this.metForms = metForms;
         this.ranges = ranges;
         this.name = name;
         this.generation = generation;
@@ -52,8 +62,13 @@ public final class ShareCopy implements ShareReader {
     }
 
     /** Returns the same objects as a copy of only some ranges, in which they must all lie. */
-    public ShareCopy within(KeyRanges open) {
-        return open.equals(ranges) ? this : new ShareCopy(name, generation, objects, doubts, open);
+    public ShareCopy within(KeyRanges open, Set<KeyForm> met) {
+        return open.isAll() ? this : new ShareCopy(name, generation, objects, doubts, open, met);
+    }
+
+    /** Returns those forms of its ranges of which the share has had a key, within them or not, since it was downloaded. */
+    public Set<KeyForm> metForms() {
+        return metForms;
     }
 
     public KeyRanges ranges() {

@@ -154,9 +154,11 @@ public final class ShareWriter implements ShareReader {
         return remote == null ? null : remote.copy.sampleFor(collection);
     }
 
-    /** Tells whether the collection may have keys, though the run knows of none. */
+    /** Tells whether the collection may have keys, though the run knows of none, or only of strays outside its ranges. */
     boolean mayLackSampleOf(CollectionKey collection) {
-        return remote != null && !remote.copy.hasRead(collection);
+        return remote != null
+                ? !remote.copy.hasRead(collection)
+                : base.contents().anyKeyIn(collection.range()) != null;
     }
 
     /** Notes what the leader must know of the program's types, to check the run's blind writes against those that it has not seen. */
@@ -187,6 +189,8 @@ public final class ShareWriter implements ShareReader {
         Key other = base.otherSpellingOf(key);
         if (other == null && (remote != null || !base.ranges().formsFor(key).isEmpty())) {
             other = otherSpellingAtLeader(key);
+        } else if (other != null) {
+            dependOnSample(other);
         }
         return other == null || base.ranges().firstOutside(other) != null || get(other) != null ? other : null;
     }
@@ -493,9 +497,9 @@ public final class ShareWriter implements ShareReader {
                         .anyMatch(span -> !Objects.equals(base.firstInDoubt(span), later.firstInDoubt(span)));
     }
 
-    /** Tells whether a later copy has other ranges open, so that a read may throw in only one of the two. */
+    /** Tells whether a later copy has other ranges open or has met other forms, so that a read may throw in only one of the two. */
     public boolean hasOtherRangesIn(ShareCopy later) {
-        return !later.ranges().equals(base.ranges());
+        return !later.ranges().equals(base.ranges()) || !later.metForms().equals(base.metForms());
     }
 
     /** Returns its reads alone, as if they had been made on a later copy that answers them alike. */

@@ -5,12 +5,14 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.ResumePoint;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -21,7 +23,7 @@ final class Downloads {
     /** What nobody has gone on with for so long is not worth its memory. */
     private static final long KEPT_MICROS = Micros.ofSeconds(600);
 
-    private record Kept(ResumePoint point, KeyRanges ranges, Pages pages, long keptAtMicros) {}
+    record Kept(ResumePoint point, KeyRanges ranges, Set<KeyForm> metForms, Pages pages, long keptAtMicros) {}
 
     private final Loop loop;
     private final Map<Integer, Kept> byShare = new TreeMap<>();
@@ -30,8 +32,8 @@ final class Downloads {
         this.loop = loop;
     }
 
-    void keep(ResumePoint point, KeyRanges ranges, Pages pages) {
-        byShare.put(point.share(), new Kept(point, ranges, pages, loop.nowMicros()));
+    void keep(ResumePoint point, KeyRanges ranges, Set<KeyForm> metForms, Pages pages) {
+        byShare.put(point.share(), new Kept(point, ranges, metForms, pages, loop.nowMicros()));
     }
 
     /** Returns as many points as fit in so many bytes, and first those of the largest downloads. */
@@ -49,11 +51,11 @@ final class Downloads {
         return points;
     }
 
-    /** If they have been given up since the hello, the session ends, and the next one starts the download afresh. */
-    Pages pagesOf(int share) {
+    /** If it has been given up since the hello, the session ends, and the next one starts the download afresh. */
+    Kept of(int share) {
         Kept kept = byShare.get(share);
         ByteReader.require(kept != null, "it resumes a download that has been given up");
-        return Objects.requireNonNull(kept).pages;
+        return Objects.requireNonNull(kept);
     }
 
     /** Forgets what has been kept of the share if that was for other ranges, and tells whether it has. */

@@ -11,9 +11,13 @@ import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** An open share as the loop sees it: its copy as of the last whole frame, and the edits of the frame under way. */
 final class LiveShare {
@@ -54,6 +58,9 @@ final class LiveShare {
 
     /** The keys that frames are applied to. They differ from the copy's only while a new copy is staged. */
     KeyRanges ranges = KeyRanges.ALL;
+
+    /** See {@link ShareCopy#metForms}. These too go with the staged copy. */
+    Set<KeyForm> metForms = Set.of();
 
     private final long generation;
     private final long seed;
@@ -116,6 +123,16 @@ final class LiveShare {
         return editor.fold();
     }
 
+    /** Takes a section as it was sent, and tells whether it has the first key of some form. */
+    boolean meetFormsIn(Section sent) {
+        Set<KeyForm> news =
+                sent.samples(ranges, form -> !metForms.contains(form)).keySet();
+        if (!news.isEmpty()) {
+            metForms = Stream.concat(metForms.stream(), news.stream()).collect(Collectors.toUnmodifiableSet());
+        }
+        return !news.isEmpty();
+    }
+
     /** Applies a section to the staged copy, and returns the time of its last entry, or 0. */
     long stage(Section section, long viewTime) {
         if (section.kind() == Section.Kind.FRESH_COPY) {
@@ -147,7 +164,7 @@ final class LiveShare {
         copy = mayChangeDoubts
                 ? ShareCopy.of(name, generation, editor.fold())
                 : new ShareCopy(name, generation, editor.freeze(), before);
-        copy = copy.within(ranges);
+        copy = copy.within(ranges, metForms);
         doubts = copy.doubts();
         standing = Standing.CURRENT;
         endStaging();
@@ -156,6 +173,7 @@ final class LiveShare {
 
     void dropStaged() {
         ranges = copy.ranges();
+        metForms = copy.metForms();
         editor = new ContentsEditor(copy.pages(), seed, helper);
         endStaging();
     }

@@ -186,18 +186,24 @@ public final class Views {
             return;
         }
         Section section = sent.within(share.ranges);
-        if (section.kind() == Section.Kind.ENTRIES && section.data().length() == 0) {
-            return;
-        } else if (section.kind() == Section.Kind.RESUMED_COPY
-                && downloads.forgetUnlessOf(section.share(), share.ranges)) {
+        if (section.kind() == Section.Kind.RESUMED_COPY && downloads.forgetUnlessOf(section.share(), share.ranges)) {
             connection.reconnect("it resumes a download of other ranges than are wanted now");
+            return;
+        } else if (section.kind() == Section.Kind.RESUMED_COPY) {
+            share.metForms = downloads.of(section.share()).metForms();
+        } else if (section.kind() == Section.Kind.FRESH_COPY) {
+            share.metForms = Set.of();
+        }
+        if (!share.meetFormsIn(sent)
+                && section.kind() == Section.Kind.ENTRIES
+                && section.data().length() == 0) {
             return;
         }
         if (!share.isStaging()) {
             staging.add(share);
         }
         if (section.kind() == Section.Kind.RESUMED_COPY) {
-            share.stageFrom(downloads.pagesOf(section.share()));
+            share.stageFrom(downloads.of(section.share()).pages());
         }
         stagedThrough = Math.max(stagedThrough, share.stage(section, receivedTime));
         if (section.kind() == Section.Kind.ENTRIES) {
@@ -214,7 +220,7 @@ public final class Views {
         if (share == null || !share.isStaging()) {
             return null;
         }
-        downloads.keep(point, share.ranges, share.staged());
+        downloads.keep(point, share.ranges, share.metForms, share.staged());
         return share.name;
     }
 

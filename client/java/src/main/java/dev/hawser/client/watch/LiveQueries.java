@@ -1,5 +1,6 @@
 package dev.hawser.client.watch;
 
+import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
@@ -102,12 +103,21 @@ final class LiveQueries {
         }
         latest = view;
         Set<Entry> touched = new LinkedHashSet<>(readingEverything);
-        if (trail.isBroken() || !QueryReads.listingOf(before).equals(QueryReads.listingOf(view))) {
+        if (trail.isBroken()
+                || !QueryReads.listingOf(before).equals(QueryReads.listingOf(view))
+                || trail.stretches().stream().anyMatch(stretch -> hasMetForms(stretch.share(), before, view))) {
             touched.addAll(entries.values());
         } else {
             trail.stretches().forEach(stretch -> findReaders(stretch, touched));
         }
         touched.forEach(entry -> entry.query.offer(before, view, entry.run));
+    }
+
+    /** A key outside the ranges is on no trail, but may end a query's refusal. */
+    private static boolean hasMetForms(String share, View before, View after) {
+        ShareCopy earlier = before.find(share);
+        ShareCopy later = after.find(share);
+        return earlier != null && later != null && !earlier.metForms().equals(later.metForms());
     }
 
     void retryRejected() {

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map or set has one type of key, and every way to use it with another throws. */
 class KeyTypesTest extends TwoProcesses {
@@ -39,6 +40,7 @@ class KeyTypesTest extends TwoProcesses {
     record Bay(int row, int tier) {}
 
     private static final Duration PATIENCE = Duration.ofSeconds(20);
+    private static final LocalDate DAY = LocalDate.of(2027, 2, 1);
     private static final Slot SLOT = new Slot("A", 12, 3);
     private static final List<Object> KEYS = List.of("7", 7L, new UUID(0, 7), SLOT);
 
@@ -216,6 +218,61 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
+    void aStrayKeyLeavesAnEmptyRangeUsableWhicheverComesFirst() throws Exception {
+        for (String order : List.of("dso", "sdo", "dos", "sod", "ods", "osd")) {
+            try (Hawser ranged = cluster.connect()) {
+                Share part = ranged.open(yard.name(), Range.of("log"));
+                SharedMap<Object, String> days = mapFor(part, order, DAY);
+                var shown = new CompletableFuture<Boolean>();
+                for (int step : order.chars().toArray()) {
+                    if (step == 'o') {
+                        ranged.open(yard.name(), Range.of(order, DAY, DAY.plusDays(1)));
+                        ranged.liveQuery(now -> days.get(now, DAY) == null, shown::complete);
+                    } else {
+                        us.run(tx ->
+                                yard.map(order, String.class).put(tx, step == 'd' ? "1970-01-01" : "default", "value"));
+                    }
+                    ranged.run(put(part, "log", "later"));
+                }
+
+                assertThat(days.get(ranged.snapshot(), DAY)).as(order).isNull();
+                assertThat(shown).as(order).succeedsWithin(PATIENCE).isEqualTo(true);
+                ranged.run(put(part, order, DAY));
+            }
+        }
+    }
+
+    @Test
+    void aRangeTakesNoWriteOnceItsMapHasBeenRefilledInAnotherForm() throws Exception {
+        try (Hawser ranged = cluster.connect()) {
+            Share part = openBeforeARefill(ranged);
+
+            assertWrong(() -> ranged.run(put(part, "calls", DAY)));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
+            withExceptions = AssertionError.class)
+    void norCanItThenBeRead() throws Exception {
+        try (Hawser ranged = cluster.connect()) {
+            Share part = openBeforeARefill(ranged);
+
+            assertWrong(() -> mapFor(part, "calls", DAY).get(ranged.snapshot(), DAY));
+        }
+    }
+
+    private Share openBeforeARefill(Hawser ranged) throws Exception {
+        Share part = ranged.open(yard.name(), Range.of("calls", DAY, DAY.plusDays(1)), Range.of("log"));
+        ranged.run(put(part, "calls", DAY));
+        us.run(put(yard, "calls", "Emma")
+                .andThen(tx -> yard.map("calls", String.class).delete(tx, DAY.toString())));
+        ranged.run(put(part, "log", "later"));
+        return part;
+    }
+
+    @Test
     void aFirstKeyThatThisVersionCannotBuildLeavesTheOthersUsable() throws Exception {
         enum Zone {
             EXPORT
@@ -291,6 +348,8 @@ class KeyTypesTest extends TwoProcesses {
                     .hasMessageContaining(odd);
             Share part = stranger.open(yard.name(), Range.of("Instant", noon, noon.plusSeconds(1)));
             assertThatThrownBy(() -> stranger.run(put(part, "Instant", noon))).hasMessageContaining(odd);
+            assertThatThrownBy(() -> mapFor(part, "Instant", noon).get(stranger.snapshot(), noon))
+                    .hasMessageContaining(odd);
         }
         us.run(tx -> {
             yard.map("Instant", String.class).delete(tx, odd);

@@ -27,7 +27,7 @@ public final class KeyRanges {
 
     private final boolean isAll;
 
-    /** By prefix. A copy also takes the keys that do not fit one of these, wherever they lie, since only those show that its class is wrong. */
+    /** By prefix. A copy also takes the keys that do not fit one of these, wherever they lie, since only those show that its class or a spelling is wrong. */
     private final NavigableMap<Key, Set<KeyForm>> forms = new TreeMap<>();
 
     private KeyRanges(Key[] bounds, List<KeyForm> expected) {
@@ -59,6 +59,10 @@ public final class KeyRanges {
         return new KeyRanges(bounds, expected);
     }
 
+    public boolean hasForms() {
+        return !forms.isEmpty();
+    }
+
     public List<KeyForm> forms() {
         return forms.values().stream().flatMap(Set::stream).toList();
     }
@@ -83,6 +87,13 @@ public final class KeyRanges {
         return of(Stream.concat(toList().stream(), other.toList().stream()).toList())
                 .withForms(
                         Stream.concat(forms().stream(), other.forms().stream()).toList());
+    }
+
+    /** Adds the keys near each bound, which may be other spellings of times within it. */
+    public KeyRanges withMargins() {
+        return union(of(Stream.of(bounds)
+                .flatMap(bound -> formsFor(bound).stream().flatMap(form -> Stream.ofNullable(form.marginOf(bound))))
+                .toList()));
     }
 
     public boolean covers(KeyRanges other) {
@@ -132,7 +143,7 @@ public final class KeyRanges {
     }
 
     private boolean isMisfit(Key key) {
-        return formsFor(key).stream().anyMatch(form -> !form.admits(key));
+        return formsFor(key).stream().anyMatch(form -> !form.isSpelledByJava(key));
     }
 
     private int boundsThrough(Key key) {

@@ -10,10 +10,14 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.YearMonth;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that a program can use in the map or set with this prefix. All records are stored as tuples and all dates as strings, so only a
@@ -21,6 +25,10 @@ import java.util.function.Function;
  */
 public record KeyForm(Key prefix, List<Part> parts) {
     private static final Part[] PARTS = Part.values();
+
+    /** {@link Instant#toString} leaves out a fraction of zero, and would then sort after the rest of its second. */
+    private static final DateTimeFormatter NINE_DIGITS =
+            new DateTimeFormatterBuilder().appendInstant(9).toFormatter(Locale.ROOT);
 
     /** What one part of a key holds. The order is part of the format. */
     public enum Part {
@@ -51,6 +59,11 @@ public record KeyForm(Key prefix, List<Part> parts) {
             return compareTo(TIME) >= 0;
         }
 
+        /** Returns the text under which Java stores a date or time. */
+        public String spell(Object time) {
+            return time instanceof Instant instant ? NINE_DIGITS.format(instant) : time.toString();
+        }
+
         /** Returns what a stored part stands for, or throws if it is not of this kind. */
         public Object read(Object part) {
             KeyType found =
@@ -65,13 +78,18 @@ public record KeyForm(Key prefix, List<Part> parts) {
 
     /** Takes a key of the collection apart, or throws why it is not of this form. */
     public List<?> partsOf(Key key) {
+        List<?> found = split(key);
+        for (int i = 0; i < found.size(); i++) {
+            var unused = parts.get(i).read(found.get(i));
+        }
+        return found;
+    }
+
+    private List<?> split(Key key) {
         List<?> found = Objects.requireNonNull(CollectionKey.owning(key)).partsOf(key);
         if (found.size() != parts.size()) {
             throw new IllegalArgumentException(
                     "It has too " + (found.size() < parts.size() ? "few" : "many") + " parts.");
-        }
-        for (int i = 0; i < found.size(); i++) {
-            var unused = parts.get(i).read(found.get(i));
         }
         return found;
     }
@@ -83,6 +101,41 @@ public record KeyForm(Key prefix, List<Part> parts) {
         } catch (RuntimeException ofAnotherForm) {
             return false;
         }
+    }
+
+    /** Tells whether the key is of this form, and has its times just as Java stores them. */
+    public boolean isSpelledByJava(Key key) {
+        try {
+            List<?> found = split(key);
+            for (int i = 0; i < found.size(); i++) {
+                Object value = parts.get(i).read(found.get(i));
+                if (parts.get(i).hasSpellings() && !parts.get(i).spell(value).equals(found.get(i))) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (RuntimeException ofAnotherForm) {
+            return false;
+        }
+    }
+
+    /** Returns a range with all spellings that lie on the other side of the bound than Java's does, or null if it has no time. */
+    public @Nullable KeyRange marginOf(Key bound) {
+        int time = (int) parts.stream().takeWhile(part -> !part.hasSpellings()).count();
+        if (time == parts.size() || !isSpelledByJava(bound)) {
+            return null;
+        }
+        List<?> found = split(bound);
+        boolean isTuple =
+                Objects.requireNonNull(CollectionKey.owning(bound)).kind().keyType() == KeyType.TUPLE;
+        Key text = prefix;
+        if (isTuple) {
+            for (Object part : found.subList(0, time)) {
+                text = text.plus(KeyType.TUPLE.encode(List.of(part)));
+            }
+            text = text.plus(new byte[] {KeyType.STRING_PART});
+        }
+        return TimeSpellings.near(text, (String) found.get(time));
     }
 
     public KeyRange range() {

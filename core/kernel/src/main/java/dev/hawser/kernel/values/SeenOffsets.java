@@ -3,6 +3,7 @@ package dev.hawser.kernel.values;
 import java.time.ZoneOffset;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The offsets, such as {@code +01:00}, that the keys of a share have had. There are seldom more than a few. Immutable. */
 public final class SeenOffsets {
@@ -10,8 +11,10 @@ public final class SeenOffsets {
 
     private static final int MAX_MINUTES = 18 * 60;
     private static final int EARLIEST_COLON = "2027-01-05T10:00+01".length();
+    private static final int NEGATIVE = 1;
+    private static final int WITH_SECONDS = 2;
 
-    /** Counted in minutes from the lowest. */
+    /** Has four bits for each number of minutes, by the two flags above. */
     private final BitSet seen;
 
     private SeenOffsets(BitSet seen) {
@@ -24,18 +27,20 @@ public final class SeenOffsets {
         for (int colon = from + EARLIEST_COLON; colon + 2 < to; colon++) {
             if (key[colon] == ':' && (key[colon - 3] == '+' || key[colon - 3] == '-')) {
                 int minutes = 60 * twoDigits(key, colon - 2) + twoDigits(key, colon + 1);
-                all = all.with(key[colon - 3] == '+' ? minutes : -minutes);
+                boolean hasSeconds = colon + 5 < to && key[colon + 3] == ':' && twoDigits(key, colon + 4) != 0;
+                all = all.with(minutes, (key[colon - 3] == '-' ? NEGATIVE : 0) | (hasSeconds ? WITH_SECONDS : 0));
             }
         }
         return all;
     }
 
-    private SeenOffsets with(int minutes) {
-        if (minutes == 0 || Math.abs(minutes) > MAX_MINUTES || seen.get(MAX_MINUTES + minutes)) {
+    private SeenOffsets with(int minutes, int flags) {
+        int bit = 4 * minutes + flags;
+        if (bit <= NEGATIVE || bit > 4 * MAX_MINUTES + NEGATIVE || seen.get(bit)) {
             return this;
         }
         var more = (BitSet) seen.clone();
-        more.set(MAX_MINUTES + minutes);
+        more.set(bit);
         return new SeenOffsets(more);
     }
 
@@ -43,10 +48,12 @@ public final class SeenOffsets {
         return 10 * (key[at] - '0') + key[at + 1] - '0';
     }
 
-    /** Leaves out that of zero. */
+    /** Leaves out that of zero. One with seconds stands for all of its minute. */
     List<ZoneOffset> toList() {
         return seen.stream()
-                .mapToObj(bit -> ZoneOffset.ofTotalSeconds(60 * (bit - MAX_MINUTES)))
+                .flatMap(bit -> ((bit & WITH_SECONDS) == 0 ? IntStream.of(0) : IntStream.range(1, 60))
+                        .map(seconds -> ((bit & NEGATIVE) == 0 ? 1 : -1) * (bit / 4 * 60 + seconds)))
+                .mapToObj(ZoneOffset::ofTotalSeconds)
                 .toList();
     }
 }

@@ -5,6 +5,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.nio.charset.StandardCharsets;
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -25,7 +26,8 @@ public final class TimeSpellings {
     private static final Pattern JAVA_TIME =
             Pattern.compile("(\\d{4}-\\d\\d-\\d\\dT)?(\\d\\d:\\d\\d)(:\\d\\d(?:\\.\\d{1,9})?)?(Z)?");
     private static final String ZEROS = ":00.000000000";
-    private static final List<String> NAMES_OF_UTC = List.of("Z", "z", "+00:00", "-00:00");
+    private static final List<String> NAMES_OF_UTC = List.of("Z", "z", "+00:00", "-00:00", "+00:00:00", "-00:00:00");
+    private static final int DATE_LENGTH = "2027-01-05".length();
 
     private final Function<KeyRange, @Nullable Key> firstIn;
     private final SeenOffsets offsets;
@@ -44,6 +46,22 @@ public final class TimeSpellings {
                                 SeenOffsets.NONE.with(other.bytes(), 0, other.length()))
                         .otherOf(key)
                 != null;
+    }
+
+    /** Returns the keys that go on from the start with a time whose spellings may sort on either side of this one of Java's. */
+    static @Nullable KeyRange near(Key start, String text) {
+        Matcher time = timeIn(text);
+        if (time == null) {
+            return null;
+        } else if (time.group(4) == null) {
+            return KeyRange.withPrefix(
+                    plus(start, time.group(1) == null ? time.group(2) : text.substring(0, DATE_LENGTH)));
+        }
+        LocalDate day = LocalDate.parse(text.substring(0, DATE_LENGTH));
+        LocalDate end = day.plusDays(2);
+        // A year of five digits has a sign, and would sort first.
+        return new KeyRange(
+                plus(start, day.minusDays(1).toString()), plus(start, end.getYear() > 9999 ? ":" : end.toString()));
     }
 
     /** Returns how often it has looked into the keys so far. */
@@ -112,14 +130,29 @@ public final class TimeSpellings {
             if (time.group(4) == null) {
                 return fromDate(part, text, minute, seconds, List.of(""));
             }
+            LocalDateTime utc = LocalDateTime.parse(minute + seconds.substring(0, 3));
+            String fraction = seconds.substring(3);
             for (ZoneOffset offset : offsets.toList()) {
-                LocalDateTime local = LocalDateTime.parse(minute).plusSeconds(offset.getTotalSeconds());
-                Key found = fromDate(part, text, local.toString(), seconds, List.of(offset.getId()));
+                List<String> zones = List.of(offset.getId(), offset.getId() + ":00");
+                Key found = fromLocal(part, text, utc.plusSeconds(offset.getTotalSeconds()), fraction, zones);
                 if (found != null) {
                     return found;
                 }
             }
-            return fromDate(part, text, minute, seconds, NAMES_OF_UTC);
+            return fromLocal(part, text, utc, fraction, NAMES_OF_UTC);
+        }
+
+        /** In an instant, Java takes the hour 24 for the next day's midnight, and a leap second for the one before. */
+        private @Nullable Key fromLocal(int part, Key start, LocalDateTime local, String fraction, List<String> zones) {
+            String minute = local.withSecond(0).toString();
+            String seconds = (local.getSecond() < 10 ? ":0" : ":") + local.getSecond() + fraction;
+            Key found = fromDate(part, start, minute, seconds, zones);
+            if (found == null && minute.endsWith("T00:00") && seconds.equals(ZEROS)) {
+                return fromDate(part, start, local.toLocalDate().minusDays(1) + "T24:00", seconds, zones);
+            } else if (found == null && minute.endsWith("T23:59") && local.getSecond() == 59) {
+                return fromDate(part, start, minute, ":60" + fraction, zones);
+            }
+            return found;
         }
 
         private @Nullable Key fromDate(int part, Key start, String minute, String seconds, List<String> zones) {

@@ -3,9 +3,14 @@ package dev.hawser.kernel.wire;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.values.KeyForm;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A piece of a frame that concerns one share. A share's sections are applied in the order that they come. */
@@ -65,6 +70,36 @@ public record Section(int share, Kind kind, Slice data) {
             }
         }
         return bytes;
+    }
+
+    /** Returns the first key that gets an object here, for each of the ranges' forms that is sought. It may lie outside the ranges. */
+    public Map<KeyForm, Key> samples(KeyRanges ranges, Predicate<KeyForm> isSought) {
+        if (!ranges.hasForms()) {
+            return Map.of();
+        }
+        Map<KeyForm, Key> found = new LinkedHashMap<>();
+        if (kind != Kind.ENTRIES) {
+            addSamples(data, ranges, isSought, found);
+        }
+        for (ByteReader in = data.reader(); kind == Kind.ENTRIES && in.hasMore(); ) {
+            LogEntry.readTime(in);
+            addSamples(in.readSlice(), ranges, isSought, found);
+        }
+        return found;
+    }
+
+    private static void addSamples(
+            Slice changes, KeyRanges ranges, Predicate<KeyForm> isSought, Map<KeyForm, Key> found) {
+        var change = new ChangeCursor();
+        int end = changes.offset() + changes.length();
+        for (int at = changes.offset(); at < end; at = change.end()) {
+            Key key = change.moveTo(changes.array(), at, end).key();
+            for (KeyForm form : ranges.formsFor(key)) {
+                if (!change.isDelete() && isSought.test(form) && !found.containsKey(form) && form.admits(key)) {
+                    found.put(form, key);
+                }
+            }
+        }
     }
 
     public void write(ByteWriter out) {

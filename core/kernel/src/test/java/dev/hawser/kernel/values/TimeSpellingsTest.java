@@ -3,6 +3,7 @@ package dev.hawser.kernel.values;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.keys.Key;
+import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -59,6 +60,27 @@ class TimeSpellingsTest {
             }
         }
         assertThat(found).isGreaterThan(500);
+    }
+
+    @Test
+    void soAreTheHour24ALeapSecondAndAnOffsetWithSeconds() {
+        for (String local : List.of("24:00:00", "24:00:00.000", "23:59:60", "23:59:60.5", "10:00:07")) {
+            for (String zone :
+                    List.of("Z", "+01:00", "+01:00:00", "-00:00:00", "+00:53:28", "-00:00:30", "-17:59:59")) {
+                String text = "2026-12-31T" + local + zone;
+                stored.clear();
+                offsets = SeenOffsets.NONE;
+                store(TEXTS.keyOf(text));
+                var meant = Instant.parse(text).atOffset(ZoneOffset.UTC);
+
+                assertThat(spellings().otherOf(TEXTS.keyOf(FULL.format(meant) + "Z")))
+                        .as(text)
+                        .isEqualTo(TEXTS.keyOf(text));
+                assertThat(spellings().otherOf(TEXTS.keyOf(FULL.format(meant.plusSeconds(1)) + "Z")))
+                        .as(text)
+                        .isNull();
+            }
+        }
     }
 
     @Test

@@ -19,6 +19,9 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -159,6 +162,40 @@ class OpenRangeTest {
         story.passMillis(5_000);
 
         assertThat(bays.get(now(), new Bay(-2, 0))).isNull();
+        assertThat(receivedBytes).isLessThan(100_000);
+    }
+
+    @Test
+    void aFreshCopyShowsStrayKeysWrongClassesAndOtherSpellingsOnEitherSideOfItsRange() {
+        record Visit(int berth, Instant at) {}
+        record Text(int berth, String at) {}
+        var noon = new Visit(1, Instant.parse("2027-01-05T12:00:00Z"));
+        var later = new Visit(1, noon.at.plusSeconds(1));
+        Share yard = office.share("share0");
+        run(office, tx -> {
+            for (int hours : List.of(-18, 0, 18)) {
+                SharedMap<Text, String> texts = yard.map("visits" + hours, Text.class, String.class);
+                String odd = DateTimeFormatter.ISO_OFFSET_DATE_TIME.format(noon.at.atOffset(ZoneOffset.ofHours(hours)));
+                for (int i = 0; i < 500; i++) {
+                    texts.put(tx, new Text(1, "2027-01-05T13:00:00.%09dZ".formatted(i)), "x".repeat(500));
+                }
+                texts.put(tx, new Text(1, hours == 0 ? "default" : odd), "x");
+            }
+            yard.map("wrong", Text.class, String.class).put(tx, new Text(0, "north"), "x");
+        });
+        fill("b");
+        story.passMillis(30_000);
+
+        for (String name : List.of("visits-18", "visits0", "visits18", "wrong")) {
+            try (Share part = story.await(console.hawser().openAsync("share0", Range.of(name, noon, later)))) {
+                SharedMap<Visit, String> visits = part.map(name, Visit.class, String.class);
+                if (name.equals("visits0")) {
+                    assertThat(visits.get(now(), noon)).isNull();
+                } else {
+                    assertThatThrownBy(() -> visits.get(now(), noon), name).isInstanceOf(MappingException.class);
+                }
+            }
+        }
         assertThat(receivedBytes).isLessThan(100_000);
     }
 

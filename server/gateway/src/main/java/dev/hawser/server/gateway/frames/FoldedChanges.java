@@ -3,7 +3,6 @@ package dev.hawser.server.gateway.frames;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,11 +60,11 @@ final class FoldedChanges {
 
     /** Folds as much as the room has work for, and tells whether all is folded. */
     boolean fold(Piece.Room room) {
-        return fold(room, KeyRanges.ALL);
+        return fold(room, key -> true);
     }
 
-    /** Does the same, but passes over the changes outside the ranges. */
-    boolean fold(Piece.Room room, KeyRanges ranges) {
+    /** Does the same, but passes over the changes of other keys. */
+    boolean fold(Piece.Room room, Predicate<Key> isWanted) {
         while (entry.hasMore() || log.hasMore()) {
             if (room.work <= 0 || !room.allows(heldBytes())) {
                 return false;
@@ -75,7 +75,7 @@ final class FoldedChanges {
                     return false;
                 }
                 Change change = Change.read(entry);
-                room.work -= ranges.takes(change.key())
+                room.work -= isWanted.test(change.key())
                         ? WORK_PER_CHANGE + sizeOf(add(change)) / BYTES_PER_WORK
                         : 1 + sizeOf(change) / BYTES_PER_WORK;
             } else {

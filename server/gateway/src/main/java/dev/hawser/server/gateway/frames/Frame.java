@@ -1,7 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.Section;
@@ -187,13 +186,13 @@ final class Frame {
     }
 
     /** Writes the next part, and tells whether that was the last. */
-    boolean writePart(Outlet outlet, IntFunction<KeyRanges> rangesOf, long mostFoldBytes) {
+    boolean writePart(Outlet outlet, IntFunction<RangeFilter> filterOf, long mostFoldBytes) {
         int partBytes = outlet.partBytes();
         outlet.expect((int) Math.min(tailBytes, partBytes) + END_BYTES);
         var room = new Piece.Room(partBytes, mostFoldBytes);
         while (!isEmpty() && room.bytes > 0 && room.work > 0) {
             boolean isInFragments = unsent != null;
-            Section section = unsent != null ? unsent : nextSection(room, outlet, rangesOf);
+            Section section = unsent != null ? unsent : nextSection(room, outlet, filterOf);
             if (section != null) {
                 room.bytes -= send(section, partBytes, outlet) + SECTION_OVERHEAD_BYTES;
             }
@@ -230,7 +229,7 @@ final class Frame {
         }
     }
 
-    private @Nullable Section nextSection(Piece.Room room, Outlet outlet, IntFunction<KeyRanges> rangesOf) {
+    private @Nullable Section nextSection(Piece.Room room, Outlet outlet, IntFunction<RangeFilter> filterOf) {
         Piece piece = pieces.element();
         // The first part goes as entries even on a slow link. That keeps the link busy, and so shows when it has become
         // fast again.
@@ -241,7 +240,7 @@ final class Frame {
             bulky = true;
             onCatchUp();
         }
-        Section section = piece.nextWithin(rangesOf.apply(piece.share()), room);
+        Section section = piece.nextWithin(filterOf.apply(piece.share()), room);
         // A collector may set twice its size aside for a large array.
         sectionBytes = section == null || piece.shares(section)
                 ? 0

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
@@ -127,10 +126,10 @@ public final class FrameStream {
     }
 
     /** Has each section from now on leave out all but the ranges that the function then gives for its share's name. */
-    public void narrowBy(Function<String, KeyRanges> ranges) {
+    public void narrowBy(Function<String, RangeFilter> ranges) {
         writer.narrowBy(id -> {
             OpenShare share = held.get(id);
-            return share == null ? KeyRanges.ALL : ranges.apply(share.entry().name());
+            return share == null ? RangeFilter.ALL : ranges.apply(share.entry().name());
         });
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.lane.Outlet;
@@ -21,7 +20,7 @@ final class FrameWriter {
     private @Nullable Frame underWay;
     private long beganMicros;
     private boolean stepPosted;
-    private IntFunction<KeyRanges> rangesOf = share -> KeyRanges.ALL;
+    private IntFunction<RangeFilter> filterOf = share -> RangeFilter.ALL;
 
     /** The two parts of the frame's fold: what its last claim has told of, and what has been built since. */
     private long claimedFoldBytes;
@@ -36,8 +35,8 @@ final class FrameWriter {
         this.onWritten = onWritten;
     }
 
-    void narrowBy(IntFunction<KeyRanges> ranges) {
-        rangesOf = ranges;
+    void narrowBy(IntFunction<RangeFilter> ranges) {
+        filterOf = ranges;
     }
 
     boolean isUnderWay() {
@@ -108,7 +107,7 @@ final class FrameWriter {
         do {
             outlet.beginPart();
             boolean isWritten =
-                    frame.writePart(outlet, rangesOf, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
+                    frame.writePart(outlet, filterOf, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
             countFold();
             if (isWritten) {
                 underWay = null;

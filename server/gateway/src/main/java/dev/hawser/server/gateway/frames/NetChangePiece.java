@@ -113,10 +113,15 @@ final class NetChangePiece implements Piece {
     }
 
     @Override
-    public void skipToAnyOf(KeyRanges ranges, Room room) {
+    public void skipToAnyOf(RangeFilter filter, Room room) {
+        if (kind == Section.Kind.FRESH_COPY) {
+            filter.onFreshCopy();
+        }
         Key next = nextInBase();
-        if (later.fold(room, ranges) && next != null && mayPassOver(next, ranges)) {
-            walk(new KeyRange(ranges.ceiling(next), END));
+        if (later.fold(room, key -> filter.ranges.takes(key) || filter.seeks(key))
+                && next != null
+                && mayPassOver(next, filter.ranges)) {
+            walk(new KeyRange(filter.ceiling(next), END));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.wire.Section;
 import org.jspecify.annotations.Nullable;
 
@@ -17,23 +16,23 @@ interface Piece {
     Section next(Room room);
 
     /** Does the same for a process that wants only some keys, and also returns null if a section has nothing for that. */
-    default @Nullable Section nextWithin(KeyRanges ranges, Room room) {
-        if (ranges.isAll()) {
+    default @Nullable Section nextWithin(RangeFilter filter, Room room) {
+        if (filter.ranges.isAll()) {
             return next(room);
         }
-        skipToAnyOf(ranges, room);
+        skipToAnyOf(filter, room);
         Section whole = room.work > 0 ? next(room) : null;
         if (whole == null) {
             return null;
         }
         room.work -= whole.data().length() / Room.FILTERED_BYTES_PER_WORK;
-        Section section = whole.within(ranges);
+        Section section = filter.cut(whole);
         boolean replacesCopy = section.kind() == Section.Kind.FRESH_COPY || section.kind() == Section.Kind.RESUMED_COPY;
         return replacesCopy || section.data().length() > 0 ? section : null;
     }
 
     /** Passes over the keys before the next of the ranges, if it can do that without looking at each. */
-    default void skipToAnyOf(KeyRanges ranges, Room room) {}
+    default void skipToAnyOf(RangeFilter filter, Room room) {}
 
     /** Tells whether a section that it has made lies in bytes that all sessions share. */
     default boolean shares(Section section) {

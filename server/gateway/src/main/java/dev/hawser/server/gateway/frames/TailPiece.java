@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.gateway.lane.Counts;
@@ -63,9 +62,9 @@ final class TailPiece implements Piece {
 
     /** A process with ranges gets a copy of the entries. */
     @Override
-    public @Nullable Section nextWithin(KeyRanges ranges, Room room) {
-        boolean copiesEntry = !ranges.isAll() && folding == null && netChange == null;
-        return copiesEntry && !room.allows(rest.head(0).byteCount()) ? null : Piece.super.nextWithin(ranges, room);
+    public @Nullable Section nextWithin(RangeFilter filter, Room room) {
+        boolean copiesEntry = !filter.ranges.isAll() && folding == null && netChange == null;
+        return copiesEntry && !room.allows(rest.head(0).byteCount()) ? null : Piece.super.nextWithin(filter, room);
     }
 
     @Override

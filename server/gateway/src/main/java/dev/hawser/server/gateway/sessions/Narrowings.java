@@ -2,12 +2,16 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.gateway.frames.RangeFilter;
 import java.util.HashMap;
 import java.util.Map;
 
 /** The ranges to which one session's process has narrowed its shares. It drops what it does not want, so sending more is always safe. */
 final class Narrowings {
-    private record Kept(KeyRanges ranges, int shareEquivalents) {}
+    /** Each key of a collection is tried against all its forms. */
+    private static final int MOST_FORMS_PER_COLLECTION = 4;
+
+    private record Kept(RangeFilter filter, int shareEquivalents) {}
 
     private final Map<String, Kept> byName = new HashMap<>();
     private final RoomForShares room;
@@ -27,15 +31,18 @@ final class Narrowings {
                         .mapToInt(form -> 1 + form.parts().size() / Byte.SIZE)
                         .sum()
                 + (int) (bytes / RoomForShares.BYTES_PER_SHARE);
-        if (!narrow.ranges().isEmpty() && room.tryCover(shareEquivalents + needed)) {
+        KeyRanges ranges = KeyRanges.of(narrow.ranges()).withForms(narrow.forms());
+        boolean hasFewForms = narrow.forms().stream()
+                .allMatch(form -> ranges.formsFor(form.prefix()).size() <= MOST_FORMS_PER_COLLECTION);
+        if (!narrow.ranges().isEmpty() && hasFewForms && room.tryCover(shareEquivalents + needed)) {
             shareEquivalents += needed;
-            byName.put(narrow.share(), new Kept(KeyRanges.of(narrow.ranges()).withForms(narrow.forms()), needed));
+            byName.put(narrow.share(), new Kept(new RangeFilter(ranges), needed));
         }
     }
 
-    KeyRanges of(String share) {
+    RangeFilter of(String share) {
         Kept kept = byName.get(share);
-        return kept == null ? KeyRanges.ALL : kept.ranges;
+        return kept == null ? RangeFilter.ALL : kept.filter;
     }
 
     void close() {
