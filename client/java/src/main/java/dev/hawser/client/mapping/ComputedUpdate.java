@@ -16,6 +16,7 @@ import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -110,8 +111,9 @@ final class ComputedUpdate {
         List<Program.Field> fields = new ArrayList<>(program.fields());
         fields.replaceAll(field -> new Program.Field(field.name(), field.type(), Program.WhenAbsent.NULL));
         try {
-            Program.Result result = new Program(0, fields, program.code()).run(inputsAsRead(object));
-            byte[] all = Fields.combine(result.patch(), patch);
+            byte[] asRead = inputsAsRead(object);
+            Program.Result result = new Program(0, fields, program.code()).run(asRead);
+            byte[] all = Fields.combine(keepingStoredForms(result.patch(), asRead, object), patch);
             share.write(
                     program.returnsValues()
                             ? new Write.Compute(
@@ -126,6 +128,24 @@ final class ComputedUpdate {
             }
             share.failGuard(key);
         }
+    }
+
+    /** A field that ends as it was read keeps what this program cannot see in it, such as the scale of a decimal. */
+    private byte[] keepingStoredForms(byte[] computed, byte[] asRead, byte[] object) {
+        byte[] patch = computed;
+        for (Component component : inputs) {
+            Slice stored = Fields.find(object, component.field());
+            Slice before = Fields.find(asRead, component.field());
+            Slice after = Fields.find(computed, component.field());
+            if (stored != null
+                    && after != null
+                    && before != null
+                    && Arrays.equals(Values.copy(before), Values.copy(after))
+                    && component.hidesForm(stored)) {
+                patch = Fields.combine(patch, Fields.of(component.name(), Values.copy(stored)));
+            }
+        }
+        return patch;
     }
 
     /** An update can repair a record that its constructor rejects, so that is called only where it has a say. */

@@ -73,6 +73,7 @@ class EveryPathTest extends TwoProcesses {
                 "overwrite in list", it -> it.share.list(it.name, Older.class).overwrite(it.tx, "1", built("new")));
         writes.put("set digits", it -> it.update("digits", Update.set("latitude", (float) LATITUDE)));
         writes.put("set scale", it -> it.update("scale", Update.set("fee", 1)));
+        writes.put("max scale", it -> it.update("scale", Update.max("fee", 0)));
         writes.put("set series", it -> it.update("series", Update.set("readings", List.of((float) LATITUDE, 2f))));
         writes.put(
                 "set unrelated",
@@ -122,7 +123,7 @@ class EveryPathTest extends TwoProcesses {
 
     @Test
     void aBlindWriteKeepsDigitsAndScalesThatArriveAfterItsSnapshot() throws Exception {
-        for (String write : List.of("put digits", "put scale", "set digits", "set scale", "set series")) {
+        for (String write : List.of("put digits", "put scale", "set digits", "set scale", "max scale", "set series")) {
             String key = write.substring("put ".length());
             SharedMap<String, Newer> newer = yard.map(write, Newer.class);
             Newer exact = STORED.getOrDefault(key, owned(key));
