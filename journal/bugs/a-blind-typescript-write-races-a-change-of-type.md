@@ -12,7 +12,7 @@ Reports: 51. Harm: lost data. State: fixed.
 
 The first guess was that this takes a new guard. It does not, since the stored and the written tags say all, and so clients of 0.4.0 gain too. Reading each such field would have made blind updates conflict.
 
-A put under a new key replaces nothing, and is not checked. Nor is a whole number over a decimal, which every program reads alike.
+A put under a new key replaces nothing, and [has a page of its own](a-racing-typescript-put-misses-the-first-entrys-type.md). A whole number over a decimal is not checked, as every program reads it alike.
 
 **Cost.** The leader compares the two objects for each blind write to a busy key. A deliberate change of type runs once more if it races another write.
 

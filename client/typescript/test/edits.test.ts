@@ -116,6 +116,17 @@ test('so does one that the leader computes', async () => {
   expect(stored).toEqual({ kg: new Decimal('1.25'), net: 1 });
 });
 
+// journal/bugs/a-racing-typescript-put-misses-the-first-entrys-type.md
+test.fails('so does a put under a new key, if that decimal is in the first entry', async () => {
+  await race('new-key', { kg: 1.5 }, { kg: new Decimal('1.50') }, (tx, boxes) =>
+    shaped(boxes).put(tx, 'b', { kg: 0.25 }),
+  );
+
+  const reader = await cluster.connect();
+  const boxes = (await reader.open('new-key')).map('boxes');
+  expect(await reader.transact((tx) => boxes.get(tx, 'b'))).toEqual({ kg: new Decimal('0.25') });
+});
+
 test('an update names the object whose decimal is no bigint', async () => {
   const edit: Edit = (tx, boxes) =>
     (boxes as SharedMap<string, { kg: bigint }>)

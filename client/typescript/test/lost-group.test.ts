@@ -1,10 +1,13 @@
 import { expect, test, vi } from 'vitest';
 import { ShareNotOpenError, ShareUnavailableError, type Transaction } from '../src/index.js';
+import { Writer } from '../src/kernel/writer.js';
+import { writeId } from '../src/wire/id.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 const [YARD, SHIP] = [1, 2];
 const REOPEN = 2;
+const GLIMPSE = 3;
 
 /** Starts with a container on the ship at time 200, in a session that is old enough to set shares aside. */
 async function start() {
@@ -148,7 +151,60 @@ test('a call that waits for a lost group does not keep others from the healthy k
   await vi.advanceTimersByTimeAsync(10);
   expect(gateway.sent('submit')).toHaveLength(1);
   await vi.advanceTimersByTimeAsync(400);
+  for (const request of [GLIMPSE, GLIMPSE + 1]) await gateway.refuseRequest(request);
   expect(gateway.sent('submit')).toHaveLength(2);
+});
+
+function inOrderSent({ packets }: ScriptedGateway, ids: readonly string[]): string[] {
+  const placeOf = (id: string) => Buffer.concat(packets).indexOf(writeId(new Writer(), id).finish());
+  return ids.filter((id) => placeOf(id) >= 0).sort((a, b) => placeOf(a) - placeOf(b));
+}
+
+async function putAndThenDelete() {
+  const { gateway, hawser } = await start();
+  const finding = hawser.remote('bills');
+  await gateway.fetchedNothing(2, 3);
+  const [bills, notes] = [(await finding).queue('bills'), hawser.snapshot().share('yard').map('notes')];
+  const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
+  void hawser.tryTransact((tx) => (bills.append(tx, { euros: 1 }), notes.put(tx, 'a', 'b')), { id: ids[0] });
+  await vi.advanceTimersByTimeAsync(10);
+  void hawser.tryTransact((tx) => notes.delete(tx, 'a'), { id: ids[1] });
+  return { gateway, ids, sentIds: () => inOrderSent(gateway, ids) };
+}
+
+test('nor does one whose leader answers other questions, as it does beside a doubt', async () => {
+  const { gateway, ids, sentIds } = await putAndThenDelete();
+
+  await vi.advanceTimersByTimeAsync(300);
+  await gateway.fetchedNothing(GLIMPSE + 1, 3);
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(sentIds()).toEqual([ids[1]]);
+});
+
+// journal/bugs/a-short-stall-lets-a-delete-overtake-its-put.md
+test.for([300, 600, 1000])('but calls keep their order while all answers stall for %i ms', async (stallMs) => {
+  const { gateway, ids, sentIds } = await putAndThenDelete();
+
+  await vi.advanceTimersByTimeAsync(stallMs);
+  for (let request = GLIMPSE + 5; request >= GLIMPSE; request--) await gateway.fetchedNothing(request, 3);
+
+  expect(sentIds()).toEqual(ids);
+});
+
+test('so do an add and a later set of its counter', async () => {
+  const { gateway, hawser } = await start();
+  const finding = hawser.remote('bills');
+  await gateway.fetchedNothing(2, 3);
+  const [bills, lifts] = [(await finding).queue('bills'), hawser.snapshot().share('yard').counter('lifts')];
+  const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
+
+  void hawser.tryTransact((tx) => (bills.append(tx, { euros: 1 }), lifts.add(tx, 1)), { id: ids[0] });
+  void hawser.tryTransact((tx) => lifts.set(tx, 0), { id: ids[1] });
+  await vi.advanceTimersByTimeAsync(10);
+  await gateway.fetchedNothing(GLIMPSE, 3);
+
+  expect(inOrderSent(gateway, ids)).toEqual(ids);
 });
 
 test('a search of the history asks for no list of shares, which would need the directory', async () => {

@@ -1,6 +1,8 @@
+import { after } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
 import { allOf, FIRST_VERSION_WITH_KEYS, type Selection } from '../kernel/selection.js';
+import { entryOf } from '../transaction/lost-fields.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
 import { PartialCopy } from './partial-copy.js';
@@ -21,6 +23,8 @@ export interface Need {
   readonly selection: Selection;
 }
 
+export type Response = 'answer' | 'refusal' | 'silence';
+
 export const isOutage = (failure: unknown): boolean => failure instanceof RefusedError && failure.reason !== 'denied';
 
 const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/${name}`;
@@ -30,6 +34,7 @@ export class Fetcher {
   /** Whether a gateway has said that the cluster reads a selection of keys. */
   mayNameKeys = false;
   readonly #places = new Map<string, Place>();
+  readonly #pings = new Map<string, Promise<Response>>();
 
   constructor(private readonly requests: Requests) {}
 
@@ -68,6 +73,27 @@ export class Fetcher {
       share.isDeleted = true;
       throw new ShareDeletedError(name);
     }
+  }
+
+  /** Asks the share's leader for nothing, once. All who do so meanwhile share that question. */
+  ping(share: ShareIdentity, timeoutMs: number): Promise<Response> {
+    const { name, generation } = share;
+    const send = (resolve: (response: Response) => void) => {
+      const request = this.requests.send(
+        { kind: 'fetch', share: name, generation, time: 0, latest: true, selection: NOTHING },
+        (reply) => {
+          clearTimeout(timer);
+          resolve(reply instanceof Error ? 'refusal' : 'answer');
+        },
+        () => false,
+      );
+      const timer = after(timeoutMs, () => {
+        this.requests.cancel(request);
+        resolve('silence');
+      });
+    };
+    const label = labelOf(share);
+    return entryOf(this.#pings, label, () => new Promise(send).finally(() => this.#pings.delete(label)));
   }
 
   placeOf(share: ShareIdentity): Place | undefined {

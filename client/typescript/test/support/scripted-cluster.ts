@@ -235,6 +235,12 @@ export function readSent(input: Reader) {
       return { kind: 'receipt', bytes: input.varint() } as const;
     case 43:
       return { kind: 'mayFallSilent', micros: input.varint() } as const;
+    case 90: {
+      const head = { request: input.varint(), share: input.string(), generation: input.varint() - 1 };
+      const moment = { time: input.varint(), latest: input.byte() === 1 };
+      const selection = { from: input.key(), to: input.key(), limit: input.varint(), backwards: input.byte() === 1 };
+      return { kind: 'fetch', ...head, ...moment, selection } as const;
+    }
     case 92:
       return { kind: 'narrow', share: input.string(), ranges: input.list(() => [input.key(), input.key()]) } as const;
     case 35:

@@ -1,0 +1,6 @@
+# Tests that changed with the order of calls and the check of copies
+
+| Test | Change | Why |
+|---|---|---|
+| `lost-group.test.ts`, "a call that waits for a lost group does not keep others from the healthy keys that it writes" | Its gateway refuses the fetches, as a real one does for a lost group. The time limit is the same | It was silent, which is [a stall, in which calls must keep their order](../bugs/a-short-stall-lets-a-delete-overtake-its-put.md) |
+| `edits.test.ts` and `old-programs.test.ts`, the copies of earlier reads | Those that tested the memory of reads are gone. Two remain as expected failures | [That memory was taken out](../bugs/an-earlier-read-refuses-a-new-typescript-record.md) |
