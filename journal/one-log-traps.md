@@ -71,3 +71,15 @@ The feed, which is itself judged, gives the order of their commits.
 | 234: the note stays | Seed 2: a lease outlives its holder |
 
 Its first 900 seeds had three failures, all with the same message. The one that we traced was the audit's: a fault of its own went on while it demanded that a holder be heard.
+
+## Renewed for 0.5.0
+
+28 traps no longer applied or compiled. Each was renewed and run, and each is caught. Trap 7 is gone, as appends now share their mark by design. The others were only compiled, apart from 16, which is still caught.
+
+| Caught by | Traps |
+|---|---|
+| A seed below 30 | 3, 10, 12, 13, 14, 15, 19, 22, 24, 60, 106, 108, 209, 232, 234 |
+| A seed below 100 | 62, 109, 226, 235 |
+| The test that it names | 32, 40, 41, 49, 65, 80, 82, 166, 231, 233 |
+
+Two survived in their old form, as each rule now has a second place, and so they take that out too. 62 survived 250 seeds, since a leader also raises its time when it decides an arrival. 234 survived 80, since any delete of an entry now deletes its note.

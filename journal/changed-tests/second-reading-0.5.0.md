@@ -48,6 +48,10 @@ Not listed are new cases, new signatures, and expected failures that only lost t
 | `WholeHistoryTest.oneEarlyStamp…` | It allows no wrong answer, as before. For the same share it demands a refusal in place of an answer that another promise forbids |
 | `pending-orders.test.ts` | Looser about time by design: queries wait until the call ends, and not for a second. Stricter about what they show |
 | `write-paths.test.ts` | Its workload was eased to pass a check that refused correct programs. Both [have been undone](../bugs/an-earlier-read-refuses-a-new-typescript-record.md) |
+| `CsvTest`, the early empty row | It demands a refusal again, as its fix was undone. An expected failure keeps the old demand |
+| `CrowdsTest.fetchesOfALargeObject` | Put back. Its successors are harder on the servers, but do not demand that each fetch ends with its value or as unavailable |
+| `BackToNormalTest.norStallsOne` | Its fault is milder, and is now the one that it meant: one slow store at a time. The bound is the same |
+| `LargeCommitsTest`, `WaitForecastTest` | Stricter. Each keeps its old case, with the same limits |
 | `hot-key.test.ts`, `banner.test.ts`, `wire-vectors.test.ts`, `UnknownFieldsTest` | The same demands. The cause of the first one's failure is a guess |
 
 ## What this reader changed

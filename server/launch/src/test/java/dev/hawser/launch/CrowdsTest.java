@@ -11,6 +11,7 @@ import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
+import dev.hawser.UnavailableException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -19,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -152,6 +155,30 @@ class CrowdsTest {
                                 .openAsync(List.of("plans"))
                                 .thenAccept(shares -> shares.forEach(Share::close))))
                 .hasSize(400);
+    }
+
+    @Test
+    void fetchesOfALargeObject() {
+        putLargeObject("papers");
+        connect(50);
+        var maps = callers.stream()
+                .map(caller -> caller.remote("papers").map("large", String.class))
+                .toList();
+
+        List<Object> ends = atOnce(
+                600,
+                i -> callers.get(i % 50)
+                        .fetchAsync(
+                                now -> Objects.requireNonNull(maps.get(i % 50).get(now, "it"))
+                                        .length())
+                        .handle((length, failure) -> failure == null
+                                ? length
+                                : (Object) (failure instanceof CompletionException
+                                                ? Objects.requireNonNull(failure.getCause())
+                                                : failure)
+                                        .getClass()));
+
+        assertThat(ends).contains(900_000).isSubsetOf(900_000, UnavailableException.class);
     }
 
     @Test
