@@ -74,7 +74,7 @@ Its first 900 seeds had three failures, all with the same message. The one that 
 
 ## Renewed for 0.5.0
 
-28 traps no longer applied or compiled. Each was renewed and run, and each is caught. Trap 7 is gone, as appends now share their mark by design. The others were only compiled, apart from 16, which is still caught.
+29 traps no longer applied or compiled. Each was renewed and run, and each is caught. Trap 7 is gone, as appends now share their mark by design. The others were only compiled, apart from 16, which is still caught.
 
 | Caught by | Traps |
 |---|---|
