@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import { follow, MappingError, NoSuchShareError, ShareDeletedError } from '../src/index.js';
+import { follow, MappingError, NoSuchShareError, Ref, ShareDeletedError } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -171,6 +171,14 @@ test('a body waits for an open share after it has written to one that is not', a
   await stranger.transact((tx) => jobs.append(tx, 'lift'));
 
   expect(await taken).toBe('lift');
+});
+
+test('a reference that an import has marked as dead leads to a deleted share', async () => {
+  const { stranger, remote } = await twoOn('remote/marked');
+  const { share, key } = remote.map('slots').ref('a');
+  const marked = new Ref(share, key, Number.MAX_SAFE_INTEGER);
+
+  await expect(stranger.transact((tx) => follow(tx, marked))).rejects.toThrow(ShareDeletedError);
 });
 
 // journal/bugs/a-dead-ref-hides-the-new-share-of-its-name.md

@@ -149,7 +149,7 @@ function write(out: Writer, message: ToGateway): Writer {
         .byte(90)
         .varint(request)
         .string(share)
-        .varint(generation + 1)
+        .bigVarint(BigInt(generation) + 1n)
         .varint(time)
         .bool(latest);
       out
