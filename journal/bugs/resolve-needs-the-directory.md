@@ -23,8 +23,6 @@ One is a growth that group 1 has logged and the gateway has not seen take place.
 The directory could tell group 1 the true number afresh. It would first have to rule out every growth that group 1 has already answered for. We have not built that.
 It would not help while the growth is under way. The directory may then be merely cut off, and have added the group, where the id may have committed. The gateway gets the same messages if it has not.
 
-`locate` needs the directory too, as `list` does. It tells which share has a name now, and a deletion is aimed by its answer, so a gateway's copy will not do.
-
 **Cost.** Groups can be added only while group 1 has a leader, and that takes one repeat longer. A `resolve` without the directory begins after 0.2 s, and shuts the id as any other does.
 `FindCommit` between servers is new, `AskFenced` and `Fenced` have one more number, as has a group's checkpoint, and the logs of groups and of the directory each have a new command. Each gateway thread asks about 128 ids a tick at most, and only once the directory has been slow.
 

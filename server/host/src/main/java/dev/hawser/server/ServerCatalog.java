@@ -315,7 +315,7 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public void findLatest(String name, Loop loop, Answer<ShareEntry> answer) {
-        control.loop().execute(() -> finder.findLatest(name, answer.on(loop)));
+        control.loop().execute(() -> finder.findLatest(name, deletions.orVouchedFor(name, answer.on(loop))));
     }
 
     @Override
@@ -328,8 +328,7 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public void keep(List<String> names, Loop loop, Answer<Boolean> answer) {
-        Answer<Boolean> onLoop = answer.on(loop);
-        control.loop().execute(() -> deletions.keep(names, onLoop.after(directory -> onLoop.accept(true))));
+        control.loop().execute(() -> deletions.keep(names, answer.on(loop)));
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
+import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.feed.Feeds;
@@ -37,10 +38,10 @@ class RequestsInEveryStateTest {
 
     enum State {
         HEALTHY("", ""),
-        DIRECTORY_DOWN("create delete list locate", ALL_BUT_STATUS),
+        DIRECTORY_DOWN("create delete list", ALL_BUT_STATUS),
         OTHER_GROUP_DOWN("resolve-unused", ""),
         SHARES_MOVING("delete", ""),
-        MOVED_WITHOUT_THE_DIRECTORY("create delete list locate", ALL_BUT_STATUS),
+        MOVED_WITHOUT_THE_DIRECTORY("create delete list", ALL_BUT_STATUS),
         FULL("commit commit-unopened create lease", "grow merge"),
         READ_ONLY("commit commit-unopened create delete delete-entry lease", "grow");
 
@@ -147,6 +148,20 @@ class RequestsInEveryStateTest {
 
         requests.values().removeIf(RequestsInEveryStateTest::hasWorked);
         assertThat(String.join(" ", requests.keySet())).as("%s", requests).isEqualTo(state.failing);
+    }
+
+    @Test
+    void locateFollowsAMoveThatEndsWhileTheDirectoryIsDown() {
+        Runnable mend = beginStalledMoves();
+        story.cluster.silenceGroup(Directory.GROUP);
+        ShareLocation before = story.await(client.hawser().locateAsync("yard/open"));
+
+        mend.run();
+        story.passMillis(3_000);
+
+        ShareLocation after = story.await(client.hawser().locateAsync("yard/open"));
+        assertThat(List.of(before.group(), after.group())).containsExactly(1, 2);
+        assertThat(after.id()).isEqualTo(before.id());
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Ticket;
 import dev.hawser.server.directory.copy.DirectoryCopy;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /**
@@ -158,13 +160,32 @@ public final class Deletions {
      * Answers once no ticket from before the call can delete any of the shares. It fails as unavailable while one is being deleted, or while
      * the caller of a deletion has had too little time to confirm it. Otherwise frequent creations could keep a deletion out for ever.
      */
-    public void keep(List<String> names, Answer<Directory> answer) {
+    public void keep(List<String> names, Answer<Boolean> answer) {
         var first = new First<>(answer);
         keepByDirectory(names, first);
-        loop.schedule(paths.silence().resendMicros(), () -> repeatUntil(first, () -> keepByGroups(names, first)));
+        ifDirectoryIsSlow(first, () -> askGroupsToVouch(names, shares -> first.accept(true)));
     }
 
-    private void keepByDirectory(List<String> names, First<Directory> answer) {
+    /**
+     * Returns an answer for the directory to give. If that is slow, the share's group answers in its place: a share that no ticket can have
+     * deleted still has its name.
+     */
+    public Answer<ShareEntry> orVouchedFor(String name, Answer<ShareEntry> answer) {
+        var first = new First<>(answer);
+        ifDirectoryIsSlow(first, () -> {
+            Directory known = copy.latest();
+            if (known != null && known.provenance().phase() == Provenance.Phase.SERVING) {
+                askGroupsToVouch(List.of(name), shares -> first.accept(shares.get(0)));
+            }
+        });
+        return first;
+    }
+
+    private void ifDirectoryIsSlow(First<?> answer, Runnable askGroups) {
+        loop.schedule(paths.silence().resendMicros(), () -> repeatUntil(answer, askGroups));
+    }
+
+    private void keepByDirectory(List<String> names, First<Boolean> answer) {
         client.refresh(answer.after(directory -> {
             if (answer.isGiven) {
                 return;
@@ -175,7 +196,7 @@ public final class Deletions {
                     .findFirst()
                     .orElse(null);
             if (threatened == null) {
-                answer.accept(directory);
+                answer.accept(true);
             } else if (threatened.deleting() || maySoonBeConfirmed(threatened)) {
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE,
@@ -198,8 +219,8 @@ public final class Deletions {
                         < paths.silence().unreachableMicros();
     }
 
-    /** Answers if this server's copy has all the shares without a note, and their groups vouch for it. It never fails. */
-    private void keepByGroups(List<String> names, Answer<Directory> answer) {
+    /** Tells where the shares are, if this server's copy has all of them without a note, and their groups vouch for it. */
+    private void askGroupsToVouch(List<String> names, Consumer<List<ShareEntry>> onVouched) {
         Directory known = copy.latest();
         if (known == null || copy.fork() != null) {
             return;
@@ -226,11 +247,15 @@ public final class Deletions {
                             new Voucher(group, List.of(share)),
                             new Voucher(share.movingTo(), List.of(share.afterMove(share.movingTo()))))));
         });
+        List<ShareEntry> vouchedFor = new ArrayList<>();
         for (List<Voucher> need : List.copyOf(needs)) {
             for (Voucher voucher : need) {
                 ask(voucher.group, request -> voucher.question(request, history), () -> {
-                    if (needs.remove(need) && needs.isEmpty()) {
-                        answer.accept(known);
+                    if (needs.remove(need)) {
+                        vouchedFor.addAll(voucher.shares);
+                        if (needs.isEmpty()) {
+                            onVouched.accept(vouchedFor);
+                        }
                     }
                 });
             }
