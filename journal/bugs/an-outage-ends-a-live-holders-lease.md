@@ -17,3 +17,5 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Test.** `LeaseTest.anOutageOfTheGatewaysDoesNotEndIt`, which failed before the fix, and `LeasesUnderFaultsTest`. `LeaseTest.norDoesAnOutageOfTheOnlyGatewayThatItsHolderCanReach` is expected to fail.
 
 **For users.** A running holder loses its lease in an outage of the only gateways that it can reach, if another gateway still serves.
+
+**Review** of what is left, by a second reader. The argument holds. The holder's gateway is down in both runs, so no message differs, and nothing that the holder said beforehand could tell them apart. To wait for that gateway would keep a dead holder's lease for as long as its machine is gone. That breaks the promise that a lease ends once its time to live has passed in silence.

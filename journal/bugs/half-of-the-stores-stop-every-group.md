@@ -19,8 +19,12 @@ It does not show that *neither* may go on. Any quorums that meet would do, so wi
 - A proof that allows for that is stricter, and stops clusters that start today. Of two stores, the chosen one would be a quorum alone, and after a restart could never learn the time from the other.
 - The store must be chosen by zones, change with them, and be logged in each version of the set, while servers of 0.4.0 still go by the old proof.
 
-So it would move the outage and not remove it. An odd number of stores has no tie.
+So it would not remove the outage. An odd number of stores has no tie.
 
 **Test.** `HalfOfTheStoresTest.aGroupThatHasLostNoReplicaCommits` is expected to fail.
 
 **For users.** With several groups, nothing commits while half of the stores are away, even in a group that has kept its majority.
+
+**Review** of these arguments by another reader. That one half must stop holds, so the page cannot be closed. The reasons against breaking the tie hold only in part, and the case of four stores in three zones has a fix left to try.
+The set could leave out one store of the larger zone. It is then odd, survives as many lost stores as before, and also the loss of any zone. Majorities, the proof for a starting store and the formats stay as they are, so the second reason and most of the fourth do not apply.
+It has two costs. Beside a lost group, a starting store must hear both other members, as in any cluster of three. And the history's handover takes the set for all the active stores, so it would need a list of its own. This was not built.

@@ -42,3 +42,11 @@ On six real stores, two of the directory's three were killed. Ten unused ids res
 - Two storms under load took the directory away, five times just after an order to grow. The checker found nothing in 13,084 commits and 1,259 races with one id.
 
 A group's number that is given out twice was only read, as were wide fences and the number's place in a checkpoint. `hawser status` still said that ids cannot be resolved while the directory is down. A tester saw on real processes that it no longer does.
+
+**Review** of the arguments, by a second reader.
+
+- Beside a lost data group, the argument holds for an id whose attempt may have reached that group. It need not even commit during the cut, which takes a majority of the stores: it may have committed just before.
+- For an id that was never used, that is a limit of this protocol and not of every one. If each attempt first recorded its id and its groups durably on a majority of the stores, a resolver could fence the id there. Every commit would pay for a second durable write.
+- The argument for a growth that is under way holds in the same way.
+- A growth that has failed, a forced group 1 and a cluster without shares have no such argument. They have a fix left to try, as said above.
+- This page once said that `locate` must need the directory. That was wrong, and [it is fixed](locate-needs-the-directory.md).
