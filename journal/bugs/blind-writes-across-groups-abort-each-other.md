@@ -9,7 +9,7 @@ Reports: none. Harm: broken promise. State: partly fixed.
 **Cause.** An update, an append or a change of a list had an exclusive claim, since their order shows. A group that does not vote last holds that claim until the decision. With a contended key in each of two groups, one of them is always held, so the writers pass one at a time, and those that reach their deadline are aborted.
 
 **Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
-The last vote now goes to a group with a computed update or a change of a list, then to one with an update that only sets fields, and then to one with appends.
+The last vote now goes to a group with a computed update, a change of a list or [an append beside an overwrite](an-update-of-an-own-record-makes-blind-writers-abort.md), then to one with an update that only sets fields, and then to one with appends.
 
 With that alone the tester's script still had 365 aborts in 21,000 calls, on a busy machine. A group that waits too long for the other's vote prepares the update, and those that met its mark then took their turns one at a time. So the first turn of a call that only updates is now one that others can share, in both clients.
 
@@ -17,8 +17,10 @@ With that alone the tester's script still had 365 aborts in 21,000 calls, on a b
 
 **What is left.** The script still shows the bug on a saturated machine, with 228 aborts in 18,000 calls. The likely cause is that votes there are always late, so the last voter keeps leaving marks.
 
+The gateway picks the last voter by the kinds of writes, and does not know which keys are contended. So one contended object is enough if another group has an update that takes the last vote, as in 0.4.0. Choosing by the keys on which attempts have been denied is left to try.
+
 Contended updates or lists in each of two groups also remain. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 
 **Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` and `updatesThatHaveMetAMarkGoOnTogether` failed before their fixes. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
 
-**For users.** Transactions that update the same objects or lists in each of two groups, or in one while another is overloaded, pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.
+**For users.** Transactions that update a common object or list, and also update something in another group or use an overloaded one, can pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.

@@ -30,6 +30,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     private static final int COMPUTES = 32;
     private static final int APPENDS = 64;
     private static final int SETS_FIELDS = 128;
+    private static final int OVERWRITES = 256;
 
     /** A part's row has its share, its traits, and where it starts. */
     private static final int ROW_LENGTH = 3;
@@ -115,6 +116,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     /** Tells whether it has an update that computes nothing. */
     public boolean setsFields(int part) {
         return (traits(part) & SETS_FIELDS) != 0;
+    }
+
+    /** Tells whether it has any write but adds and appends, which alone can share a mark. */
+    public boolean overwrites(int part) {
+        return (traits(part) & OVERWRITES) != 0;
     }
 
     public boolean appends(int part) {
@@ -248,7 +254,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
                 default -> throw new MalformedException("unknown kind of write " + kind);
             }
             Part.checkWrittenKey(keyBytes, isReserved, kind == ChangeCursor.PUT, kind == ChangeCursor.DELETE);
-            return traits;
+            return kind == ChangeCursor.ADD || kind == Write.APPEND ? traits : traits | OVERWRITES;
         }
 
         private int key() {

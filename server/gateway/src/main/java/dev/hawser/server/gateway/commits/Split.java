@@ -14,6 +14,7 @@ import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -177,9 +178,17 @@ final class Split {
     /**
      * Picks the group that votes after all the others, or 0 for none. The last voter needs no marks. Places in a list and updates
      * cannot share one, so their writers would otherwise go one at a time. Appends can, but their marks keep the queue's takers waiting.
+     * So a group with appends gives way only if it overwrites nothing. An object beside a common queue is often common too.
      */
     private int lastVoter() {
-        int exclusive = lowestGroupWith(part -> parts.changesAList(part) || parts.computes(part));
+        var overwriting = new BitSet();
+        for (int part = 0; part < groupOfPart.length; part++) {
+            if (parts.overwrites(part)) {
+                overwriting.set(groups.indexOf(groupOfPart[part]));
+            }
+        }
+        int exclusive = lowestGroupWith(part -> parts.changesAList(part) || parts.computes(part)
+                || (parts.appends(part) && overwriting.get(groups.indexOf(groupOfPart[part]))));
         if (exclusive == 0) {
             exclusive = lowestGroupWith(parts::setsFields);
         }
