@@ -89,7 +89,15 @@ class CommutingAcrossSharesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"append, append", "append, update", "update, append", "append, place", "append, set"})
+    @CsvSource({
+        "append, append",
+        "append, update",
+        "update, append",
+        "append, place",
+        "append, set",
+        "own, set append",
+        "own, put append"
+    })
     void appendsNeverLoseBesideABlindWriteInAnotherGroup(String first, String second) {
         assertThatAllCommitAtOnce(first, second);
     }
@@ -143,6 +151,40 @@ class CommutingAcrossSharesTest {
         assertThat(outcomes.stream().map(story::await)).allMatch(Outcome.Committed.class::isInstance);
     }
 
+    @ParameterizedTest
+    @CsvSource({"append", "add"})
+    void steadyWritersDoNotStarveAFetch(String how) {
+        putTotals();
+        SimulatedClient reader = story.cluster.connect(List.of());
+        Share remote = story.await(reader.findRemote("share1"));
+        story.cluster.network().setWeather(Weather.calm(30_000));
+        List<CompletableFuture<Outcome<Void>>> calls = new ArrayList<>();
+        Runnable writeOnce = () -> {
+            Writer writer = crowd.all.get(calls.size() % CROWD);
+            calls.add(writer.client.hawser().runAsync(tx -> {
+                write("own", writer, "share0", tx);
+                write(how, writer, "share1", tx);
+            }));
+            story.passMillis(6);
+        };
+        while (calls.size() < 50) {
+            writeOnce.run();
+        }
+        long confirmed = calls.stream().filter(CompletableFuture::isDone).count();
+
+        CompletableFuture<Long> fetch = reader.hawser()
+                .fetchAsync(view -> how.equals("add")
+                        ? remote.counter("lifts").get(view)
+                        : remote.queue("work", String.class).size(view));
+        while (!fetch.isDone() && calls.size() < 600) {
+            writeOnce.run();
+        }
+
+        assertThat(fetch).isCompletedWithValueMatching(count -> count >= confirmed && count <= calls.size());
+        assertThat(calls.stream().map(story::await))
+                .allMatch(outcome -> outcome instanceof Outcome.Committed<?> commit && commit.attempts() == 1);
+    }
+
     record Total(long lifts) {}
 
     private static void write(String how, Writer writer, String share, Transaction tx) {
@@ -150,6 +192,11 @@ class CommutingAcrossSharesTest {
             case "append" -> writer.share(share).queue("work", String.class).append(tx, "lift");
             case "add" -> writer.share(share).counter("lifts").add(tx, 1);
             case "place" -> writer.share(share).list("jobs", String.class).append(tx, writer.client.name(), "lift");
+            case "put" -> writer.share(share).map("totals", Total.class).put(tx, "all", new Total(1));
+            case "own" ->
+                writer.share(share)
+                        .map("totals", Total.class)
+                        .update(tx, writer.client.name(), Update.set("lifts", 1L));
             case "set" -> writer.share(share).map("totals", Total.class).update(tx, "all", Update.set("lifts", 1L));
             default -> writer.share(share).map("totals", Total.class).update(tx, "all", Update.add("lifts", 1));
         }
@@ -159,8 +206,11 @@ class CommutingAcrossSharesTest {
         Writer founder = crowd.all.get(0);
         story.await(founder.client
                 .hawser()
-                .runAsync(tx -> story.shares.forEach(
-                        share -> founder.share(share).map("totals", Total.class).put(tx, "all", new Total(0)))));
+                .runAsync(tx -> story.shares.forEach(share -> {
+                    var totals = founder.share(share).map("totals", Total.class);
+                    totals.put(tx, "all", new Total(0));
+                    crowd.all.forEach(writer -> totals.put(tx, writer.client.name(), new Total(0)));
+                })));
         story.passMillis(500);
     }
 
@@ -171,7 +221,7 @@ class CommutingAcrossSharesTest {
         var outcomes = crowd.all.stream()
                 .map(writer -> writer.client.hawser().runAsync(options, tx -> {
                     write(first, writer, "share0", tx);
-                    write(second, writer, "share1", tx);
+                    List.of(second.split(" ")).forEach(how -> write(how, writer, "share1", tx));
                 }))
                 .toList();
 

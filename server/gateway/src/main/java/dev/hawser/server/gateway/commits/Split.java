@@ -187,7 +187,8 @@ final class Split {
                 overwriting.set(groups.indexOf(groupOfPart[part]));
             }
         }
-        int exclusive = lowestGroupWith(part -> parts.changesAList(part) || parts.computes(part)
+        int exclusive = lowestGroupWith(part -> parts.changesAList(part)
+                || parts.computes(part)
                 || (parts.appends(part) && overwriting.get(groups.indexOf(groupOfPart[part]))));
         if (exclusive == 0) {
             exclusive = lowestGroupWith(parts::setsFields);

@@ -47,6 +47,7 @@ final class AttemptScheduler implements Bundles.Host {
     private final VoteExchange exchange;
     private final Departures departures;
     private final MoveOrders moveOrders;
+    private final WaitingReads reads;
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final VoteRoutes voteRoutes;
@@ -67,6 +68,7 @@ final class AttemptScheduler implements Bundles.Host {
             VoteExchange exchange,
             Departures departures,
             MoveOrders moveOrders,
+            WaitingReads reads,
             HotKeys hotKeys,
             HotObjects hotObjects,
             VoteRoutes voteRoutes) {
@@ -80,6 +82,7 @@ final class AttemptScheduler implements Bundles.Host {
         this.exchange = exchange;
         this.departures = departures;
         this.moveOrders = moveOrders;
+        this.reads = reads;
         this.hotObjects = hotObjects;
         validator = new Validator(state);
         effort = new Effort(state);
@@ -255,7 +258,7 @@ final class AttemptScheduler implements Bundles.Host {
             if (waitsForMove(request)) {
                 waiting.add(request);
                 continue;
-            } else if (request.givesWayToTurn) {
+            } else if (request.givesWay) {
                 admit(request);
                 continue;
             }
@@ -317,7 +320,11 @@ final class AttemptScheduler implements Bundles.Host {
         Command.Validate command = voter.validation(
                 request.groups, request.attempt, request.author, mayWait(request), request.othersVotes);
         request.isHot = false;
-        request.givesWayToTurn = false;
+        request.givesWay = command.leavesMarks() && reads.holdBack(request.attempt, request.waitingSinceMicros);
+        if (request.givesWay) {
+            waiting.add(request);
+            return;
+        }
         if (request.isLikelyStale || request.hasTurn() || turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
@@ -367,7 +374,7 @@ final class AttemptScheduler implements Bundles.Host {
             return false;
         }
         if (olderTurn.passing() && mayWait(request)) {
-            request.givesWayToTurn = true;
+            request.givesWay = true;
             waiting.add(request);
         } else {
             batcher.log(new Command.Deny(request.attempt, olderTurn.denial()), Haste.LINGER, answering(request));
@@ -432,8 +439,8 @@ final class AttemptScheduler implements Bundles.Host {
         /** Whether it had its vote already. That may have been lost at a follower, so this one goes directly. */
         boolean isRepeat;
 
-        /** Whether it waits for an older turn, so that validating it again would show nothing. */
-        boolean givesWayToTurn;
+        /** Whether it waits for an older turn or a starved read, so that validating it again would show nothing. */
+        boolean givesWay;
 
         /** Whether it is worth looking for a stale read, whose no needs no batch. */
         boolean isLikelyStale;

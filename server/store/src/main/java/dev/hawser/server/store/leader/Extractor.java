@@ -1,6 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -59,18 +60,17 @@ final class Extractor {
             return;
         }
         if (!ask.latest() && ask.time() <= state.last()) {
-            answer(lane, ask, 0);
+            answer(lane, ask, waiting.start(false));
         } else {
-            waiting.afterBatch(ask.time(), () -> answer(lane, ask, ask.latest() ? state.highestTime() : 0));
+            waiting.afterBatch(ask.time(), () -> answer(lane, ask, waiting.start(ask.latest())));
         }
     }
 
-    /** Takes the highest proposal that must be decided first. */
-    private void answer(Mailbox lane, ToGroup.AskExtract ask, long awaited) {
-        state.whenCaughtUp(context.loop(), () -> answerNow(lane, ask, awaited));
+    private void answer(Mailbox lane, ToGroup.AskExtract ask, WaitingReads.Start start) {
+        state.whenCaughtUp(context.loop(), () -> answerNow(lane, ask, start));
     }
 
-    private void answerNow(Mailbox lane, ToGroup.AskExtract ask, long awaited) {
+    private void answerNow(Mailbox lane, ToGroup.AskExtract ask, WaitingReads.Start start) {
         Problem absence = absenceOf(ask);
         if (absence != null) {
             context.courier().send(lane, new ToHistory.Unreadable(ask.request(), absence));
@@ -80,7 +80,7 @@ final class Extractor {
         var objects = new ByteWriter();
         long beganMicros = context.nowMicros();
         var question = new LargeAnswers.Question(lane, ask.request());
-        BooleanSupplier mayBeLarge = () -> waiting.large().admits(question, () -> answer(lane, ask, awaited));
+        BooleanSupplier mayBeLarge = () -> waiting.large().admits(question, () -> answer(lane, ask, start));
         List<Key> named = ask.selection().keys();
         KeyRange range = named.isEmpty()
                 ? cut(share.objects(), beforeDoubts(ask.share(), ask.selection()), objects, mayBeLarge)
@@ -91,21 +91,23 @@ final class Extractor {
         List<? extends Span> spans = named.isEmpty()
                 ? List.of(range)
                 : named.stream().filter(range::contains).toList();
+        var read = new WaitingReads.Read(
+                question, start, attempt -> writesAny(attempt, ask.share(), range), () -> answer(lane, ask, start));
         Key sample = objects.size() == 0 ? sampleFor(ask.share(), range, share) : null;
         CollectionKey collection = objects.size() == 0 && sample == null ? CollectionKey.owning(range.from()) : null;
         // The collection has no type only if no prepared attempt can still give it one by the time that is asked for.
         for (Prepared writer :
                 writersOf(ask.share(), collection == null ? List.of() : collection.rangesOfOtherTypes())) {
             if (writer.earliestTime() <= ask.time()) {
-                waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                waiting.untilDecided(writer, read);
                 return;
             }
         }
         long through = state.last();
         for (Prepared writer : writersOf(ask.share(), spans)) {
             long below = writer.earliestTime() - 1;
-            if (writer.proposal() <= awaited || below < ask.time() || mayBeWrittenAfter(share, spans, below)) {
-                waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+            if (start.awaits(writer) || below < ask.time() || mayBeWrittenAfter(share, spans, below)) {
+                waiting.untilDecided(writer, read);
                 return;
             }
             through = Math.min(through, below);
@@ -136,6 +138,14 @@ final class Extractor {
         return end.compareTo(range.from()) > 0
                 ? new Selection(new KeyRange(range.from(), end), asked.limit(), false)
                 : asked;
+    }
+
+    private static boolean writesAny(Attempt attempt, int share, KeyRange range) {
+        return attempt.parts().stream()
+                .filter(part -> part.share() == share)
+                .flatMap(part -> part.writes().stream())
+                .anyMatch(write ->
+                        Claim.of(share, write, attempt.snapshot()).span().overlaps(range));
     }
 
     private List<Prepared> writersOf(int share, List<? extends Span> spans) {

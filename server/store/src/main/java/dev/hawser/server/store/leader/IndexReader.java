@@ -1,6 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
@@ -24,6 +25,7 @@ import dev.hawser.server.store.safety.Prepared;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers lookups in the group's indexes, as the {@link Extractor} answers reads, and has the log enforce the unique ones. */
@@ -85,7 +87,7 @@ final class IndexReader {
                 || (index.entry().isUnique() && !state.uniqueIndexes().all().contains(index.entry()))) {
             context.courier().send(lane, new ToHistory.Unreadable(ask.request(), BUILDING));
         } else {
-            waiting.afterBatch(ask.time(), () -> answer(lane, ask, state.highestTime()));
+            waiting.afterBatch(ask.time(), () -> answer(lane, ask, waiting.start(true)));
         }
     }
 
@@ -101,9 +103,9 @@ final class IndexReader {
         return index != null && index.isWhole() ? index : null;
     }
 
-    private void answer(Mailbox lane, ToGroup.AskHolders ask, long awaited) {
+    private void answer(Mailbox lane, ToGroup.AskHolders ask, WaitingReads.Start start) {
         ValueIndex index = whole(ask.index());
-        Problem problem = index == null ? BUILDING : new Search(lane, ask, index, awaited).run();
+        Problem problem = index == null ? BUILDING : new Search(lane, ask, index, start).run();
         if (problem != null) {
             context.courier().send(lane, new ToHistory.Unreadable(ask.request(), problem));
         }
@@ -114,19 +116,18 @@ final class IndexReader {
         private final ToGroup.AskHolders ask;
         private final ValueIndex index;
 
-        /** The highest proposal that must be decided first. */
-        private final long awaited;
+        private final WaitingReads.Start start;
 
         private final IntMap<ShareEntry> shares = new IntMap<>();
         private final long beganMicros = context.nowMicros();
         private boolean admitted;
         private long bytes;
 
-        Search(Mailbox lane, ToGroup.AskHolders ask, ValueIndex index, long awaited) {
+        Search(Mailbox lane, ToGroup.AskHolders ask, ValueIndex index, WaitingReads.Start start) {
             this.lane = lane;
             this.ask = ask;
             this.index = index;
-            this.awaited = awaited;
+            this.start = start;
         }
 
         /** Answers now or later, or returns why it cannot. */
@@ -174,7 +175,7 @@ final class IndexReader {
 
         /** Is asked once the answer has turned out to be large. */
         private boolean mustWait() {
-            admitted = admitted || waiting.large().admits(question(), () -> answer(lane, ask, awaited));
+            admitted = admitted || waiting.large().admits(question(), () -> answer(lane, ask, start));
             return !admitted;
         }
 
@@ -209,14 +210,18 @@ final class IndexReader {
         }
 
         private void sendOrWait(List<Hit> hits, long since, List<Slice> values) {
+            Predicate<Attempt> mayChangeIt =
+                    writer -> values.stream().anyMatch(value -> mayChangeAnswer(writer, value));
             long through = state.last();
             for (Prepared writer : state.undecided().all()) {
-                if (values.stream().noneMatch(value -> mayChangeAnswer(writer, value))) {
+                if (!mayChangeIt.test(writer.attempt())) {
                     continue;
                 }
                 long below = writer.earliestTime() - 1;
-                if (writer.proposal() <= awaited || below < Math.max(since, ask.time())) {
-                    waiting.untilDecided(writer, lane, ask.request(), () -> answer(lane, ask, awaited));
+                if (start.awaits(writer) || below < Math.max(since, ask.time())) {
+                    waiting.untilDecided(
+                            writer,
+                            new WaitingReads.Read(question(), start, mayChangeIt, () -> answer(lane, ask, start)));
                     return;
                 }
                 through = Math.min(through, below);
@@ -233,8 +238,8 @@ final class IndexReader {
                                     hits));
         }
 
-        private boolean mayChangeAnswer(Prepared writer, Slice value) {
-            for (Part part : writer.attempt().parts()) {
+        private boolean mayChangeAnswer(Attempt writer, Slice value) {
+            for (Part part : writer.parts()) {
                 for (Write write : shares.get(part.share()) == null ? List.<Write>of() : part.writes()) {
                     Key key = write.key();
                     if (index.covers(key.bytes(), 0, key.length())

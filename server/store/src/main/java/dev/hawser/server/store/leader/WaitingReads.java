@@ -1,26 +1,53 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.replication.world.Mailbox;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
-/** The reads that a leader cannot answer yet. One that finds no room is dropped, and its lane repeats it. */
+/**
+ * The reads that a leader cannot answer yet. One that finds no room is dropped, and its lane repeats it.
+ *
+ * <p>A read needs a moment at which no prepared attempt can commit below what it finds, and a steady stream of them leaves none. So a read
+ * that later attempts have kept waiting is <em>starved</em>. Those that are in its way are then prepared together at the end of each period,
+ * which leaves a gap once they have been decided.
+ */
 final class WaitingReads {
     private static final int MAX_WAITING = 4_096;
 
-    private record Read(Prepared writer, Mailbox lane, long request, Runnable retry) {}
+    /** Each attempt is compared with no more starved reads than these. Their gaps also serve other reads of the same keys. */
+    private static final int MAX_STARVED = 16;
+
+    /**
+     * The moment at which a read was first tried.
+     *
+     * @param highestTime the highest proposal by then
+     * @param isLatest whether the read must see all that may have been confirmed by then
+     */
+    record Start(long micros, long highestTime, boolean isLatest) {
+        boolean awaits(Prepared writer) {
+            return isLatest && writer.proposal() <= highestTime;
+        }
+    }
+
+    record Read(LargeAnswers.Question question, Start start, Predicate<Attempt> isChangedBy, Runnable retry) {}
+
+    private record Wait(Prepared writer, Read read) {}
 
     private final GroupContext context;
     private final GroupState state;
     private final Batcher batcher;
     private final LargeAnswers large;
-    private Map<LargeAnswers.Question, Read> waiting = new LinkedHashMap<>();
+    private Map<LargeAnswers.Question, Wait> waiting = new LinkedHashMap<>();
+    private final List<Read> starved = new ArrayList<>();
 
     WaitingReads(GroupContext context, GroupState state, Batcher batcher) {
         this.context = context;
@@ -49,26 +76,57 @@ final class WaitingReads {
         }
     }
 
+    Start start(boolean isLatest) {
+        return new Start(context.nowMicros(), state.highestTime(), isLatest);
+    }
+
     /** Tries the read again when the writer has been decided. If that is parked, the lane is told so instead. */
-    void untilDecided(Prepared writer, Mailbox lane, long request, Runnable retry) {
+    void untilDecided(Prepared writer, Read read) {
         if (writer.isParked()) {
-            context.courier().send(lane, new ToHistory.Unreadable(request, ToHistory.Unreadable.IN_DOUBT));
-        } else if (waiting.size() < MAX_WAITING) {
-            waiting.putIfAbsent(new LargeAnswers.Question(lane, request), new Read(writer, lane, request, retry));
+            context.courier()
+                    .send(
+                            read.question.lane(),
+                            new ToHistory.Unreadable(read.question.request(), ToHistory.Unreadable.IN_DOUBT));
+        } else if (waiting.size() < MAX_WAITING
+                && waiting.putIfAbsent(read.question, new Wait(writer, read)) == null
+                && writer.proposal() > read.start.highestTime
+                && periodMicrosFor(read) > 0
+                && starved.size() < MAX_STARVED) {
+            starved.add(read);
         }
+    }
+
+    /** Tells whether an attempt that has waited since then should not be prepared yet. */
+    boolean holdBack(Attempt attempt, long sinceMicros) {
+        for (Read read : starved) {
+            long periodMicros = periodMicrosFor(read);
+            if (Math.floorDiv(sinceMicros, periodMicros) == Math.floorDiv(context.nowMicros(), periodMicros)
+                    && read.isChangedBy.test(attempt)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** It is 0 at first. It doubles as the read waits, since decisions may be slow, but stays below what the attempts' partners will bear. */
+    private long periodMicrosFor(Read read) {
+        long unitMicros = context.settings().askForVotesMicros();
+        long units = (context.nowMicros() - read.start.micros) / unitMicros;
+        return Math.min(Long.highestOneBit(units), 8) * unitMicros / 2;
     }
 
     void onApplied() {
         if (waiting.isEmpty()) {
             return;
         }
-        Collection<Read> reads = waiting.values();
+        Collection<Wait> waits = waiting.values();
         waiting = new LinkedHashMap<>();
-        for (Read read : reads) {
-            if (state.undecided().get(read.writer.id()) == null) {
-                read.retry.run();
+        starved.clear();
+        for (Wait wait : waits) {
+            if (state.undecided().get(wait.writer.id()) == null) {
+                wait.read.retry.run();
             } else {
-                untilDecided(read.writer, read.lane, read.request, read.retry);
+                untilDecided(wait.writer, wait.read);
             }
         }
     }

@@ -1,0 +1,15 @@
+# Steady appends across groups starved a fetch of the queue
+
+Reports: a tester. Harm: broken promise. State: fixed.
+
+**Found by** the tester of the changes to the commit protocol.
+
+**How it showed.** Under 1,500 appends a second, each with an update in another group, a fetch of the unopened queue's size failed as unavailable after 10 s. The cluster was healthy.
+
+**Cause.** A leader keeps no old versions, so it cannot answer while a prepared attempt may commit below what has been written. Once appends [shared their marks](blind-writes-across-groups-abort-each-other.md), the next was always prepared before the last was decided. A counter's adds have always shared theirs.
+
+**Fix.** If a read has waited for 0.1 s, and a later attempt is in its way, the leader prepares such attempts only together, at the end of each period. Their decisions then leave a gap for the read. The period doubles from 50 ms to 0.4 s. A hold without an end would let reads in two groups wait for each other. Lookups in an index wait in the same way, and have the same rule.
+
+**Cost.** While a read is starved, commits across groups that write its keys take up to a period longer. No format changes. Where a decision takes over 0.4 s, a gap is still a matter of chance.
+
+**Test.** `CommutingAcrossSharesTest.steadyWritersDoNotStarveAFetch` fails without the fix. Starved lookups have no test of their own.
