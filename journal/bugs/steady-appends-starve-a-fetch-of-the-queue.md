@@ -10,6 +10,8 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Fix.** If a read has waited for 0.1 s, and a later attempt is in its way, the leader prepares such attempts only together, at the end of each period. Their decisions then leave a gap for the read. The period doubles from 50 ms to 0.4 s. A hold without an end would let reads in two groups wait for each other. Lookups in an index wait in the same way, and have the same rule.
 
+That alone did not mend the tester's case. A long queue comes in pages, and only the last one waited, so they were never of one moment. Each page now waits for the writers of all the rest of its range.
+
 **Cost.** While a read is starved, commits across groups that write its keys take up to a period longer. No format changes. Where a decision takes over 0.4 s, a gap is still a matter of chance.
 
 **Test.** `CommutingAcrossSharesTest.steadyWritersDoNotStarveAFetch` fails without the fix. Starved lookups have no test of their own.

@@ -152,8 +152,14 @@ class CommutingAcrossSharesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"append", "add"})
-    void steadyWritersDoNotStarveAFetch(String how) {
+    @CsvSource({"append, 0", "add, 0", "append, 7"})
+    void steadyWritersDoNotStarveAFetch(String how, int largeItems) {
+        SimulatedClient founder = crowd.all.get(0).client;
+        for (int i = 0; i < largeItems; i++) {
+            story.await(founder.hawser()
+                    .runAsync(tx ->
+                            founder.share("share1").queue("work", String.class).append(tx, "x".repeat(20_000))));
+        }
         putTotals();
         SimulatedClient reader = story.cluster.connect(List.of());
         Share remote = story.await(reader.findRemote("share1"));
@@ -176,11 +182,13 @@ class CommutingAcrossSharesTest {
                 .fetchAsync(view -> how.equals("add")
                         ? remote.counter("lifts").get(view)
                         : remote.queue("work", String.class).size(view));
-        while (!fetch.isDone() && calls.size() < 600) {
+        while (!fetch.isDone() && calls.size() < 900) {
             writeOnce.run();
         }
 
-        assertThat(fetch).isCompletedWithValueMatching(count -> count >= confirmed && count <= calls.size());
+        assertThat(fetch)
+                .isCompletedWithValueMatching(
+                        count -> count >= largeItems + confirmed && count <= largeItems + calls.size());
         assertThat(calls.stream().map(story::await))
                 .allMatch(outcome -> outcome instanceof Outcome.Committed<?> commit && commit.attempts() == 1);
     }

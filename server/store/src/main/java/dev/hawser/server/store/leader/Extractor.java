@@ -82,6 +82,18 @@ final class Extractor {
         var question = new LargeAnswers.Question(lane, ask.request());
         BooleanSupplier mayBeLarge = () -> waiting.large().admits(question, () -> answer(lane, ask, start));
         List<Key> named = ask.selection().keys();
+        KeyRange asked = ask.selection().range();
+        var read = new WaitingReads.Read(
+                question, start, attempt -> writesAny(attempt, ask.share(), asked), () -> answer(lane, ask, start));
+        if (ask.latest() && named.isEmpty() && ask.selection().limit() == Integer.MAX_VALUE) {
+            // The pages of a long range are asked for together, and must be of one moment. So each waits for the rest.
+            for (Prepared writer : writersOf(ask.share(), List.of(asked))) {
+                if (!writer.isParked() && mustAwait(writer, ask, start, List.of(asked))) {
+                    waiting.untilDecided(writer, read);
+                    return;
+                }
+            }
+        }
         KeyRange range = named.isEmpty()
                 ? cut(share.objects(), beforeDoubts(ask.share(), ask.selection()), objects, mayBeLarge)
                 : pick(share, ask.selection(), objects, mayBeLarge);
@@ -91,8 +103,6 @@ final class Extractor {
         List<? extends Span> spans = named.isEmpty()
                 ? List.of(range)
                 : named.stream().filter(range::contains).toList();
-        var read = new WaitingReads.Read(
-                question, start, attempt -> writesAny(attempt, ask.share(), range), () -> answer(lane, ask, start));
         Key sample = objects.size() == 0 ? sampleFor(ask.share(), range, share) : null;
         CollectionKey collection = objects.size() == 0 && sample == null ? CollectionKey.owning(range.from()) : null;
         // The collection has no type only if no prepared attempt can still give it one by the time that is asked for.
@@ -105,12 +115,11 @@ final class Extractor {
         }
         long through = state.last();
         for (Prepared writer : writersOf(ask.share(), spans)) {
-            long below = writer.earliestTime() - 1;
-            if (start.awaits(writer) || below < ask.time() || mayBeWrittenAfter(share, spans, below)) {
+            if (mustAwait(writer, ask, start, spans)) {
                 waiting.untilDecided(writer, read);
                 return;
             }
-            through = Math.min(through, below);
+            through = Math.min(through, writer.earliestTime() - 1);
         }
         long since = mayBeWrittenAfter(share, spans, ask.time()) ? Math.min(share.lastWrite(), through) : ask.time();
         var extract = new Extract(since, through, range, objects.toSlice(), sample == null ? Key.EMPTY : sample);
@@ -138,6 +147,12 @@ final class Extractor {
         return end.compareTo(range.from()) > 0
                 ? new Selection(new KeyRange(range.from(), end), asked.limit(), false)
                 : asked;
+    }
+
+    private boolean mustAwait(
+            Prepared writer, ToGroup.AskExtract ask, WaitingReads.Start start, List<? extends Span> spans) {
+        long below = writer.earliestTime() - 1;
+        return start.awaits(writer) || below < ask.time() || mayBeWrittenAfter(state.share(ask.share()), spans, below);
     }
 
     private static boolean writesAny(Attempt attempt, int share, KeyRange range) {

@@ -6,10 +6,8 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
@@ -47,7 +45,7 @@ final class WaitingReads {
     private final Batcher batcher;
     private final LargeAnswers large;
     private Map<LargeAnswers.Question, Wait> waiting = new LinkedHashMap<>();
-    private final List<Read> starved = new ArrayList<>();
+    private final Map<LargeAnswers.Question, Read> starved = new LinkedHashMap<>();
 
     WaitingReads(GroupContext context, GroupState state, Batcher batcher) {
         this.context = context;
@@ -92,13 +90,13 @@ final class WaitingReads {
                 && writer.proposal() > read.start.highestTime
                 && periodMicrosFor(read) > 0
                 && starved.size() < MAX_STARVED) {
-            starved.add(read);
+            starved.put(read.question, read);
         }
     }
 
     /** Tells whether an attempt that has waited since then should not be prepared yet. */
     boolean holdBack(Attempt attempt, long sinceMicros) {
-        for (Read read : starved) {
+        for (Read read : starved.values()) {
             long periodMicros = periodMicrosFor(read);
             if (Math.floorDiv(sinceMicros, periodMicros) == Math.floorDiv(context.nowMicros(), periodMicros)
                     && read.isChangedBy.test(attempt)) {
@@ -116,18 +114,21 @@ final class WaitingReads {
     }
 
     void onApplied() {
-        if (waiting.isEmpty()) {
+        if (waiting.isEmpty() && starved.isEmpty()) {
             return;
         }
         Collection<Wait> waits = waiting.values();
         waiting = new LinkedHashMap<>();
-        starved.clear();
         for (Wait wait : waits) {
             if (state.undecided().get(wait.writer.id()) == null) {
                 wait.read.retry.run();
             } else {
                 untilDecided(wait.writer, wait.read);
             }
+        }
+        if (!starved.isEmpty()) {
+            // A retry may have been put off in the same way, and its read must hold attempts back until then.
+            state.whenCaughtUp(context.loop(), () -> starved.keySet().retainAll(waiting.keySet()));
         }
     }
 }
