@@ -12,6 +12,8 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 That alone did not mend the tester's case. A long queue comes in pages, and only the last one waited, so they were never of one moment. Each page now waits for the writers of all the rest of its range.
 
+On an idle machine the fetch then still failed beyond 55,000 items, and beyond 85,000 with no marks at all. The likely cause is that a leader paces large answers, which parts the pages again. So on every second try the Java client keeps its newest answers, and asks only for the others. TypeScript still asks for all, as in 0.4.0, so a fetch of megabytes that keep changing can fail there as one that reads too much.
+
 **Cost.** While a read is starved, commits across groups that write its keys take up to a period longer. No format changes. Where a decision takes over 0.4 s, a gap is still a matter of chance.
 
-**Test.** `CommutingAcrossSharesTest.steadyWritersDoNotStarveAFetch` fails without the fix. Starved lookups have no test of their own.
+**Test.** `CommutingAcrossSharesTest.steadyWritersDoNotStarveAFetch` and `norDoTheyIfItsLastAnswerAlwaysComesLate` fail without their fixes. Starved lookups have no test of their own.

@@ -62,6 +62,7 @@ public final class Extracts {
 
     private int takenCount;
     private long time;
+    private boolean isWhollyRenewed;
 
     /**
      * Starts with nothing.
@@ -158,17 +159,28 @@ public final class Extracts {
         return allHold;
     }
 
-    /** Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are. */
+    /**
+     * Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are,
+     * unless the answers are too large for that. So every second try keeps the newest answers, in the hope that the others have not changed.
+     */
     Extracts renewed() {
         List<Request> answered = requests.stream()
                 .filter(request -> !request.answer.isCompletedExceptionally())
                 .toList();
         long newest = answered.stream()
-                .mapToLong(request -> request.get().extract().through())
+                .map(request -> request.get().extract())
+                .mapToLong(extract -> isWhollyRenewed ? extract.since() : extract.through())
                 .max()
                 .orElse(time);
         var next = new Extracts(fetcher, newest, true, patienceMicros);
-        answered.forEach(request -> next.send(request.share, request.selection));
+        next.isWhollyRenewed = !isWhollyRenewed;
+        for (Request request : answered) {
+            if (isWhollyRenewed && request.get().extract().holdsAt(newest)) {
+                next.requests.add(request);
+            } else {
+                next.send(request.share, request.selection);
+            }
+        }
         return next;
     }
 

@@ -9,11 +9,15 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.peers.ToHistory;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongBiFunction;
@@ -191,6 +195,32 @@ class CommutingAcrossSharesTest {
                         count -> count >= largeItems + confirmed && count <= largeItems + calls.size());
         assertThat(calls.stream().map(story::await))
                 .allMatch(outcome -> outcome instanceof Outcome.Committed<?> commit && commit.attempts() == 1);
+    }
+
+    /** A leader paces large answers. Here the answers about the queue are late because the first copy of each is lost. */
+    @Test
+    void norDoTheyIfItsLastAnswerAlwaysComesLate() {
+        Writer writer = crowd.all.get(0);
+        Runnable append =
+                () -> story.await(writer.client.hawser().runAsync(tx -> write("append", writer, "share1", tx)));
+        append.run();
+        SimulatedClient reader = story.cluster.connect(List.of());
+        var quiet = story.await(reader.findRemote("share0")).queue("work", String.class);
+        var busy = story.await(reader.findRemote("share1")).queue("work", String.class);
+        Set<Long> lost = new HashSet<>();
+        Wiretap.lose(
+                story.cluster,
+                (to, message) -> message instanceof ToHistory.Extracted page
+                        && page.extract().objects().length() > 0
+                        && lost.add(page.request()));
+
+        CompletableFuture<Integer> size = reader.hawser().fetchAsync(view -> quiet.size(view) + busy.size(view));
+        while (!size.isDone()) {
+            append.run();
+            story.passMillis(50);
+        }
+
+        assertThat(size).isCompletedWithValueMatching(count -> count >= 1);
     }
 
     record Total(long lifts) {}
