@@ -10,3 +10,16 @@ Commits 16383144 and 2b4a3303 ran in turn on 32 cores, three times each, with de
 | | Servers' cores | none; 5.9; 6.5 | 5.7; 6.1; 6.2 |
 
 The median of `moves` is 6% lower, and the other figures are alike. No run had a violation. The later bounds on large frames and answers, and writes to shares that are not open, were not measured.
+
+## With the later fixes
+
+Commit 59699d63 was measured in the same way.
+
+| `hawser bench` | Figure | 16383144 | 59699d63 |
+|---|---|---|---|
+| `moves` | Thousands a second | 123; 147; 150 | 133; 141; 140 |
+| `moves --writers 1` | p50 until confirmed, ms | 0.88; 0.89; 0.98 | 0.87; 0.88; 1.08 |
+| `peak --scale 0.25 --gateways 3` | Worst p99, ms | 30.6; 30.8; 28.8 | 28.4; 31.6; 29.3 |
+| | Servers' cores | 6.5; 5.6; 5.9 | 6.2; 5.8; 6.7 |
+
+The median of `moves` is 5% lower, and within the range of 0.4.0. No run had a violation. Commits that only read, and commits across groups, were not measured by themselves.

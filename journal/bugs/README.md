@@ -53,6 +53,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a recovery, `remove` does not wait for the history](a-recovery-during-a-remove-loses-history.md) | none | lost data | fixed |
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
+| [After a recovery, `remove` does not wait for a sole former holder](a-remove-after-a-recovery-does-not-wait-for-a-sole-holder.md) | a tester | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
 | [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
@@ -75,13 +76,16 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
+| [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | open |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
+| [An imported value that equals a leased one is deleted with the lease](an-import-of-the-same-value-is-deleted-with-the-lease.md) | none | lost data | fixed |
 | [`import --keep-existing` gets a value deleted whose key was leased at the export](an-import-that-keeps-existing-values-deletes-one.md) | none | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
 | [A record that is removed unread loses a field that it has just gained](an-unread-original-gains-a-field.md) | none | lost data | fixed |
+| [A computed update that changed nothing dropped a decimal's scale](an-update-that-changes-nothing-drops-a-scale.md) | a tester | lost data | fixed |
 | [`hawser changes` skips what it wrote into a pipe whose reader died](changes-skips-what-a-pipe-took.md) | K14 | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
 | [A deposed leader ends a move, and a server that still votes is removed](deposed-leader-ends-a-move.md) | H3 | lost data | fixed |
@@ -91,6 +95,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [What TypeScript reads through a reference escapes the check of copies](follow-escapes-the-check-of-copies.md) | none | lost data | fixed |
 | [Old or empty disks of former voters revive a group as it once was](former-voters-revive-a-group.md) | R3 P2 K24 | lost data | fixed |
 | [Four gaps in TypeScript's checks of values](four-gaps-in-typescripts-checks.md) | none | lost data | fixed |
+| [Full disks drop a new consumer's commits](full-disks-drop-a-new-consumers-commits.md) | full-disks-drop-a-new-consumers-commits | lost data | fixed |
 | [Half a surrogate pair is changed in silence, in TypeScript](half-a-surrogate-pair-in-typescript.md) | T13 | lost data | fixed |
 | [Half a surrogate pair is changed in silence, and merges names](half-a-surrogate-pair.md) | C11 T13 | lost data | fixed |
 | [HTTP drops a pair of a map](http-drops-a-pair-of-a-map.md) | none | lost data | fixed |
@@ -138,6 +143,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
 | [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
+| [A header whose names end in digits is stored as an entry](a-header-with-a-digit-is-again-taken-for-a-row.md) | none | wrong answer | fixed |
 | [A Java live query keeps its last result while it has none](a-java-live-query-keeps-a-stale-result.md) | none | wrong answer | fixed |
 | [A Java live query misses doubts, and keeps old copies alive](a-java-live-query-misses-doubts.md) | none | wrong answer | fixed |
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
@@ -151,6 +157,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
 | [After a recovery with a loss, the feed skips a deleted share's commits](a-lossy-recovery-hides-a-deleted-shares-commits.md) | a-lossy-recovery-hides-a-deleted-shares-commits | wrong answer | fixed |
 | [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
+| [During a merge, a consumer is told of a loss that did not happen](a-merge-tells-a-consumer-of-a-loss.md) | none | wrong answer | fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
@@ -164,13 +171,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
-| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
+| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | partly fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
-| [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | none | wrong answer | fixed |
+| [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | a-backup-in-memory-has-no-consumers | wrong answer | fixed |
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
@@ -190,6 +197,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
+| [A watcher keeps the keys of a range that was dropped](a-watcher-keeps-the-keys-of-a-dropped-range.md) | none | wrong answer | fixed |
 | [A busy watcher missed the last commits of the second share that was deleted](a-watcher-misses-commits-between-two-deletions.md) | a tester | wrong answer | fixed |
 | [A busy watcher misses the commits between a catch-up and a deletion](a-watcher-misses-the-commits-after-a-catch-up.md) | none | wrong answer | fixed |
 | [A Java watcher is told that a commit added a key which it changed](a-watcher-takes-a-closing-share-for-new.md) | none | wrong answer | fixed |
@@ -203,6 +211,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An HTTP page is of two moments if its first entry is in doubt](an-http-page-is-of-two-moments-beside-a-doubt.md) | a tester | wrong answer | fixed |
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
+| [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
 | [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | fixed |
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
@@ -232,7 +241,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
 | [One doubt freezes or empties the map of the console](one-doubt-freezes-the-console.md) | T2 | wrong answer | fixed |
-| [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since | wrong answer | fixed |
+| [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since, a-clock-that-was-behind-gives-later-commits-with-no-refusal | wrong answer | fixed |
 | [An open after one that timed out lacks a confirmed commit](open-takes-an-earlier-answer.md) | S9 | wrong answer | fixed |
 | [Other groups serve on after a rollback has been noticed](other-groups-serve-on-after-a-rollback.md) | K9 | wrong answer | fixed |
 | [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | fixed |
@@ -285,7 +294,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A burst of large fetches or finds crashes leaders](a-burst-of-lookups-crashes-the-leader.md) | none | crash | fixed |
 | [Connections that were closed to make room keep their half-sent messages for a while](a-closed-connection-keeps-half-a-message.md) | none | crash | fixed |
 | [One large commit crashes a gateway whose clients have opened ranges](a-commit-to-open-ranges-crashes-the-gateway.md) | none | crash | fixed |
+| [A nearly full store fills its disk when it catches up](a-full-store-that-catches-up-stops-for-good.md) | a-full-store-that-catches-up-stops-for-good | crash | fixed |
+| [A checkpoint that hangs lets the log fill the heap](a-hung-checkpoint-lets-the-log-fill-the-heap.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
+| [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | fixed |
 | [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |
@@ -364,9 +376,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A server that starts while the source of its keys is down admits nobody](fetched-keys-do-not-outlast-a-restart.md) | K42 | hang | fixed |
 | [A heap that is full for a moment kills the connection's thread, and every call hangs](full-heap-kills-the-clients-thread.md) | C3 | hang | fixed |
 | [A server whose disk hangs answers no admin command](hung-disk-silences-admin.md) | H5 | hang | fixed |
-| [Large commits starve small ones](large-commits-starve-small-ones.md) | K23 | hang | partly fixed |
+| [Large commits starve small ones](large-commits-starve-small-ones.md) | K23 | hang | fixed |
 | [A request of the largest size ends every session that repeats it](largest-request-ends-every-session.md) | C14 T12 | hang | fixed |
 | [A long list of shares costs a slow process its session](long-reply-taken-for-silence.md) | K19 | hang | fixed |
+| [Many consumers of a large object stall the feed](many-consumers-of-a-large-object-stall-the-feed.md) | none | hang | fixed |
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
@@ -381,7 +394,9 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
 | [`backup --follow` waits in silence on a cluster without history](a-continuous-backup-waits-for-a-history-that-is-off.md) | none | broken promise | fixed |
 | [Restores and imports leave out leased entries](a-copy-lacks-leased-entries.md) | none | broken promise | fixed |
+| [Many large HTTP commits at once are cut off without an answer](a-crowd-of-http-uploads-is-cut-off.md) | none | broken promise | fixed |
 | [A cut-off page loses its copy when one view replaces another of the same share](a-cut-off-page-loses-its-copy-on-a-change-of-view.md) | 51 | broken promise | fixed |
+| [One cut path makes two servers say that they do not serve](a-cut-path-takes-gateways-out-of-service.md) | none | broken promise | fixed |
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
@@ -415,6 +430,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
+| [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | open |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
 | [A recovery forgets a drain](a-recovery-forgets-a-drain.md) | none | broken promise | fixed |
@@ -429,13 +445,16 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
+| [After a recovery, `restore --shares` rewrites dead references](a-share-restore-after-a-recovery-rewrites-dead-references.md) | none | broken promise | fixed |
 | [`restore --shares` into a healthy group fails while any other group is down](a-share-restore-needs-every-group.md) | none | broken promise | fixed |
+| [A stall of a second let a page's delete overtake its put](a-short-stall-lets-a-delete-overtake-its-put.md) | a tester | broken promise | fixed |
 | [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
-| [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | open |
+| [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
+| [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
 | [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
@@ -448,15 +467,19 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | K32 | broken promise | open |
 | [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | fixed |
 | [A TypeScript call that waits for a lost group holds up calls on healthy shares](an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md) | a tester | broken promise | fixed |
+| [An earlier read made TypeScript refuse a new record that had one of its values by chance](an-earlier-read-refuses-a-new-typescript-record.md) | a tester | broken promise | fixed |
 | [An emptied server joins a recovered cluster](an-emptied-server-joins-a-recovered-cluster.md) | K10 | broken promise | fixed |
+| [An empty server joins another cluster while its seeds are down](an-empty-server-joins-a-stranger-while-its-seeds-are-down.md) | none | broken promise | fixed |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
+| [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | partly fixed |
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
+| [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
@@ -476,6 +499,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
+| [`locate` of an existing share failed while the directory was down](locate-needs-the-directory.md) | a tester | broken promise | fixed |
 | [A few thousand blind puts missed their deadline](many-blind-puts-miss-their-deadline.md) | a tester | broken promise | fixed |
 | [Metrics and tracing wrap what an asynchronous body threw](metrics-and-tracing-wrap-what-a-body-threw.md) | none | broken promise | fixed |
 | [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | fixed |
@@ -484,13 +508,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | fixed |
 | [A doubt on a map's first entry stopped TypeScript's puts to other keys](one-doubt-stops-typescript-puts-to-other-keys.md) | a tester | broken promise | fixed |
 | [One time key in another spelling blocked a whole map in Java](one-misspelled-time-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
+| [After one read of a busy counter, its adds went one at a time](one-reader-makes-adds-go-one-at-a-time.md) | a tester | broken promise | fixed |
 | [The TypeScript client tries only the gateways that it was given](only-given-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [The Java client dials only the first address of a host name](only-the-first-address-of-a-name-is-dialled.md) | none | broken promise | no bug |
 | [Ordinary tables that 0.4.0 imported are refused without options](ordinary-tables-now-need-options.md) | none | broken promise | partly fixed |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
 | [Outcomes expire while a hung disk keeps a group down](outcomes-expire-while-a-disk-hangs.md) | none | broken promise | fixed |
 | [Outcomes expire while half of the stores are away](outcomes-expire-while-half-of-the-stores-are-away.md) | a tester | broken promise | fixed |
-| [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | open |
+| [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
@@ -506,6 +531,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
+| [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
 | [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
@@ -516,6 +542,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
+| [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | open |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |

@@ -8,3 +8,5 @@
 | `ApplierTest.appendsDoNotShareAMark` | It is now `appendsShareAMarkOnlyWithEachOther`, and demands that any other writer of the queue is blocked | It demanded [the bug](../bugs/blind-writes-across-groups-abort-each-other.md) |
 | `Model.checkOrderOfTimes` | It judges commits that only read too | [They had earlier times](../bugs/a-read-only-commit-gets-an-earlier-time.md) |
 | `ContentionTest.aBlockedAddAlsoClaimsARead` | It is now `anAddThatIsBlockedInItsTurnAlsoClaimsARead`, and demands the read of the second request and not of the first | [It demanded the bug](../bugs/one-reader-makes-adds-go-one-at-a-time.md) |
+
+`EncodedPartsTest` follows a renamed method. `RequestsInEveryStateTest` has four stores, and asks `status` on a connection of its own, which its tiny heap refused otherwise.

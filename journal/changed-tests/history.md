@@ -28,3 +28,5 @@ This was the third such straggler, so the judge no longer needs a quiet cluster 
 `wire-vectors.test.ts` leaves out the vector of `RestoreConsumer`, a new message that the TypeScript client never sends.
 
 `PastAudit` also rejects a moment that reaches too far. It accepts a refusal only if the stamps went back by more than 10 s, and the error names the right time.
+
+`FatesTest` lists consumers as restored, and two tests of `ContinuousBackupTest` have gained assertions on them.

@@ -112,12 +112,12 @@ class WaitForecastTest {
     @ParameterizedTest
     @ValueSource(ints = {20, 30, 50})
     void callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause(int meanSteps) {
-        assertLetInByTheNextPause(3_000, meanSteps, 9);
+        assertLetInByTheNextPause(3_000, meanSteps, 9, 1);
     }
 
-    private void assertLetInByTheNextPause(int callers, int meanSteps, int overloadSeconds) {
+    private void assertLetInByTheNextPause(int callers, int meanSteps, int overloadSeconds, int seed) {
         run(overloadSeconds, 20, 10);
-        var random = new Random(1);
+        var random = new Random(seed);
         for (int step = 0; step < 3_000; step++) {
             refused = step <= 650 ? 0 : refused;
             step(
@@ -133,7 +133,7 @@ class WaitForecastTest {
     @ParameterizedTest
     @ValueSource(ints = {100, 120, 160, 200})
     void soAreCallersThatWaitOverASecond(int meanSteps) {
-        assertLetInByTheNextPause(3_000, meanSteps, 9);
+        assertLetInByTheNextPause(3_000, meanSteps, 9, 1);
     }
 
     @Test
@@ -149,7 +149,10 @@ class WaitForecastTest {
     @Test
     @ExpectedToFail(value = "journal/bugs/refusals-outlast-their-cause.md", withExceptions = AssertionError.class)
     void soAreThousandsThatWaitForSeveralSeconds() {
-        assertLetInByTheNextPause(6_000, 450, 12);
+        // About one run in six is let in by chance.
+        for (int seed = 1; seed <= 12; seed++) {
+            new WaitForecastTest().assertLetInByTheNextPause(6_000, 450, 12, seed);
+        }
     }
 
     @Test
