@@ -387,6 +387,41 @@ class WholeHistoryTest extends FeedStory {
         assertThatThrownBy(() -> timeAt(client, early)).hasStackTraceContaining("is ambiguous");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md",
+            withExceptions = AssertionError.class)
+    void aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalOfAMoment() {
+        assertThat(askBesideASlowLeader(1)).hasStackTraceContaining("is ambiguous");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md",
+            withExceptions = AssertionError.class)
+    void aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalForAQuietShare() {
+        assertThat(askBesideASlowLeader(0)).hasStackTraceContaining("is ambiguous");
+    }
+
+    /** All clocks fall behind for three commits, of which the last is stamped after the moment. Only the share's leader is put right. */
+    private Throwable askBesideASlowLeader(int rightStampsAfterwards) {
+        story = new Scenario(3, 3, 2);
+        SimulatedClient client = withTrueClock(story.connect("share0", "share1"));
+        write(client, "share1", 1, 10);
+        story.passMillis(3_000);
+        Instant moment = now(client);
+        story.passMillis(14_000);
+        write(client, "share1", 1, 10);
+        story.cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(-15)));
+        write(client, "share1", 2, 10);
+        story.passMillis(2_000);
+        write(client, "share1", 1, 10);
+        story.leaderOf("share1").shiftTimeOfDay(Micros.ofSeconds(15));
+        write(client, "share1", rightStampsAfterwards, 10);
+        story.passMillis(1_000);
+        return catchThrowable(() -> timeAt(client, moment));
+    }
+
     private Throwable resumeAfterARollback(boolean fromPosition) {
         SimulatedClient client = story.connect();
         FeedReader feed = open(client, "billing");
