@@ -1,6 +1,8 @@
 # A recovery fills the disks with history that was given up
 
-Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: fixed.
+Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: partly fixed.
+
+**For users.** `recover install` runs out of space if the history that a consumer has not acknowledged does not fit the disk.
 
 **Found by** the tester of the fixes to operations.
 
@@ -12,4 +14,4 @@ Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: fixed.
 
 **Cost.** It never gives up what a consumer has not acknowledged, as no other store can be asked. If that does not fit, the disk must be enlarged and `install` repeated.
 
-**Test.** `FullDisksTest.soDoesARecovery`.
+**Test.** `FullDisksTest.soDoesARecovery`. `soDoesARecoveryOfWhatOthersKeepForAConsumer` is the expected failure for the remainder: a store that used 51 MB of its 63 MB needs 76 MB after `install`, though the two others have room for that history.

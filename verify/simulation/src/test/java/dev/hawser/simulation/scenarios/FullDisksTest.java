@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores go away and come back while their disks have no room for history. The property {@code disks.seeds} searches further. */
 class FullDisksTest extends FeedStory {
@@ -261,6 +262,26 @@ class FullDisksTest extends FeedStory {
         store.disk().setCapacity(DISK_BYTES);
         SimulatedClient client = story.connect();
         patchOften(client, withALargePlan(client));
+
+        assertThatARecoveryFitsOn(store);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-recovery-fills-the-disks-with-history.md",
+            withExceptions = AssertionError.class)
+    void soDoesARecoveryOfWhatOthersKeepForAConsumer() {
+        story = new Scenario(Shape.plain(3, 3, 1).with(ReplicationSettings.defaults()));
+        SimulatedServer store = story.cluster.server(story.leaderOf("share0").id() % 3 + 1);
+        store.disk().setCapacity(DISK_BYTES);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        patchOften(client, withALargePlan(client));
+
+        assertThatARecoveryFitsOn(store);
+    }
+
+    private void assertThatARecoveryFitsOn(SimulatedServer store) {
         var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
         List<SimulatedServer> servers = story.cluster.servers();
         servers.forEach(recovery::seal);
