@@ -1,6 +1,8 @@
 # Steady appends across groups starved a fetch of the queue
 
-Reports: a tester. Harm: broken promise. State: fixed.
+Reports: a tester. Harm: broken promise. State: partly fixed.
+
+**For users.** In TypeScript, a fetch of a long queue that keeps growing can fail as unavailable.
 
 **Found by** the tester of the changes to the commit protocol.
 
@@ -17,3 +19,7 @@ On an idle machine the fetch then still failed beyond 55,000 items, and beyond 8
 **Cost.** While a read is starved, commits across groups that write its keys take up to a period longer. No format changes. Where a decision takes over 0.4 s, a gap is still a matter of chance.
 
 **Test.** `CommutingAcrossSharesTest.steadyWritersDoNotStarveAFetch` and `norDoTheyIfItsLastAnswerAlwaysComesLate` fail without their fixes. Starved lookups have no test of their own.
+
+With all three steps, the tester's Java case passed in one run on a shared machine. All 60 fetches succeeded while the queue grew to 89,828 items, and the slowest took 1.2 s.
+
+`remote.test.ts` has the expected failure for TypeScript. It puts an append between the answers of each try, in place of a leader's pacing, and the fetch ends only once the appends stop.

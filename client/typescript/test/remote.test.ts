@@ -1,5 +1,6 @@
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { follow, MappingError, NoSuchShareError, Ref, ShareDeletedError } from '../src/index.js';
+import { Fetcher } from '../src/remote/extracts.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -199,4 +200,30 @@ test('a body that has followed a dead reference can use the new share of that na
   });
 
   expect(await stranger.fetch((now) => slots.get(now, 'a'))).toBe('box');
+});
+
+// journal/bugs/steady-appends-starve-a-fetch-of-the-queue.md
+test.fails('steady appends do not starve a fetch whose last answer always comes late', async () => {
+  const MOST_APPENDS = 20;
+  const { owner, stranger, share, remote } = await twoOn('remote/growing');
+  await owner.create('remote/resting');
+  const [quiet, busy] = [(await stranger.remote('remote/resting')).queue('work'), remote.queue('work')];
+  const fetch = Fetcher.prototype.fetch;
+  let appends = 0;
+  let earlierAnswer: Promise<unknown> | undefined;
+  // A leader paces large answers, so that commits come between a long queue's pages. Here the quiet queue stands for the earlier pages.
+  const paced = vi.spyOn(Fetcher.prototype, 'fetch').mockImplementation(async function (this: Fetcher, need, ...rest) {
+    if (need.share.name === 'remote/resting') return (earlierAnswer = fetch.call(this, need, ...rest));
+    await earlierAnswer;
+    if (appends < MOST_APPENDS) {
+      await owner.transact((tx) => share.queue('work').append(tx, 'lift'));
+      appends++;
+    }
+    return fetch.call(this, need, ...rest);
+  });
+  onTestFinished(() => paced.mockRestore());
+
+  const size = await stranger.fetch((view) => quiet.size(view) + busy.size(view));
+
+  expect(size, 'the fetch ends before the appends do').toBeLessThan(MOST_APPENDS);
 });
