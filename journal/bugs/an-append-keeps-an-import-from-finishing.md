@@ -1,6 +1,6 @@
 # An interrupted import cannot finish a queue that has been appended to
 
-Reports: none. Harm: broken promise. State: fixed.
+Reports: none. Harm: broken promise. State: open.
 
 **Found by** the tester of the fixes to the operator's tools.
 
@@ -8,6 +8,10 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** Any item that the file lacks made the queue another value.
 
-**Fix.** A queue that has some of the file's items under the import's own keys, lacks its last, and has others only behind those, is an unfinished import. The rest goes in ahead of the later items. A queue whose imported items have all been taken is the same as one that was never imported, and is still a conflict. So is any other data for `restore --shares`, which promises to refuse that.
+**What we tried.** A queue counted as an unfinished import if it had some of the file's items under the import's own keys, lacked its last, and had others only behind those. But every file's items get the same keys, so the finished import of a shorter file looks the same. That guess [doubled jobs](an-import-doubles-the-jobs-of-a-queue.md) and [merged queues](an-import-merges-two-queues-that-begin-alike.md), and has been undone.
 
-**Test.** `ShareLoaderTest.aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile`, which failed under each rule before the fix.
+**What might work.** The keys could depend on a hash of the file's queue, so that the items show which file they came from. That has not been tried.
+
+**For users.** An interrupted import cannot be resumed once an application has appended to its queue, as the second run meets a conflict.
+
+**Test.** `ShareLoaderTest.aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile` is expected to fail.

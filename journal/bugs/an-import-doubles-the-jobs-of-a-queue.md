@@ -8,6 +8,8 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** [The fix that finishes an interrupted import](an-append-keeps-an-import-from-finishing.md) took the queue for one, as the file began with the same items.
 
-**Fix.** A queue counts as unfinished only if none of the file's missing values has been appended. Otherwise it is another value, as before, also if an application has appended an equal job by chance.
+**Fix.** That fix has been undone, so such a queue is another value again.
+
+**What we tried first.** A queue counted as unfinished only if none of the file's missing values had been appended. That still [merged queues](an-import-merges-two-queues-that-begin-alike.md).
 
 **Test.** `ShareLoaderTest.aFileThatHasTheAppendedJobsDoublesNone`.

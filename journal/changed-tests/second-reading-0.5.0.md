@@ -61,3 +61,16 @@ Not listed are new cases, new signatures, and expected failures that only lost t
 | `HeartbeatsTest.itTakesAnyOnce…` | All seeds must be empty, and not only one | It demanded [the bug](../bugs/an-empty-server-joins-a-stranger-while-its-seeds-are-down.md) |
 | "The copy follows its handles", in `OpenRangeTest` and `ranges.test.ts` | The range must be dropped once nobody watches, and no longer under a watcher | They demanded [the bug](../bugs/a-watcher-keeps-the-keys-of-a-dropped-range.md) |
 | The simulation's `RangeReader` | Its watcher may lose no key, and rests for one second in three. Its cells are also checked at every look | Without the rests no range would be dropped any more |
+
+## Those three and later ones, by another reader
+
+This reader did not write them either. The verdicts are from reading.
+
+| Test | Verdict |
+|---|---|
+| `HeartbeatsTest.itTakesAnyOnce…` | It is stricter, as it keeps the wait and the join and adds two cases of a seed that is down, and the old one was wrong to demand a join while a seed had not been heard |
+| "The copy follows its handles" | Both clients must still drop the range and report no deletion, so it is as strict, and the old one demanded the silent drop that made a watcher's copy wrong |
+| `RangeReader` | It is stricter for each change and each look, though it sees changes only two thirds of the time, and the old one was wrong to excuse any key that ceased to be open |
+| `lost-group.test.ts`, the call that waits for a lost group | It is looser about time, as the test itself now gives the refusal just before it looks, so nothing there bounds the wait for a real one, but the old one was wrong to demand that calls overtake in a mere stall |
+| `edits.test.ts` and `old-programs.test.ts`, the copies of earlier reads | They are looser, as the seeded programs no longer duplicate a form, and the cases with a shape or a gained field have no expected failure of their own: the tests of the memory demanded an unsound guess, but the demand to catch such copies was not wrong, and is [still open](../bugs/a-typescript-copy-lacks-unknown-fields.md) |
+| `CsvTest.anEarlyEmptyRowAmongLikeEntriesLosesNone` | It is as strict about the entries but looser about options, and the old one was not wrong: its fix was undone, and the expected failure of [the open bug](../bugs/ordinary-tables-now-need-options.md) keeps that demand for one like table, not for these three |

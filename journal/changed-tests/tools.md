@@ -9,3 +9,4 @@
 | `BulkCopiesTest.aRestoreWritesNoHalfOfALease` and `noImportOrRestoreGivesALeaseBack` | They demand both halves under another token, and no longer neither. The next holder first deletes the entry | They demanded the loss of a confirmed entry |
 | `LargeSharesTest.sharesThatFilledThirtyStoresExactly...`, a former expected failure | It demands that the plan fits the room that a restore has, and no longer the one perfect plan | The fix is that room, which `FullRestoreTest` checks |
 | `CsvTest.anEarlyEmptyRowAmongLikeEntriesNeedsNoOption`, now `...LosesNone` | Its tables must be refused, and give the same entries with `--header 1`. The demand for no option is now an expected failure | The guess that met it stored the header `crane,shift1,shift2` as an entry |
+| `ShareLoaderTest.aSecondLoadFinishesAQueue...` | It is an expected failure, with the same demands under the same three rules | The guess that met it [merged unrelated queues](../bugs/an-import-merges-two-queues-that-begin-alike.md) |

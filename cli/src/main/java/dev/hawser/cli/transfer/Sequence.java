@@ -10,7 +10,6 @@ import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,9 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -64,40 +61,7 @@ final class Sequence implements Step {
     /** Tells whether it is to be written into a share with these objects, or throws if it is refused. */
     boolean isNeededIn(Pages held) {
         return !looksTheSameIn(held)
-                && (!inTheWayIn(held).hasNext() || conflicts.mayOverwrite(share, collection.prefix()));
-    }
-
-    private Iterator<Item> inTheWayIn(Pages held) {
-        return isUnfinishedQueueIn(held) ? Collections.emptyIterator() : itemsOnlyIn(held, wanted);
-    }
-
-    /**
-     * Tells whether an earlier load was interrupted, and all other items were appended after it had begun. Workers take from a queue's head, so
-     * only that leaves one of its items without its last.
-     */
-    private boolean isUnfinishedQueueIn(Pages held) {
-        if (isList() || conflicts.rule() == ShareLoader.OnConflict.REFUSE_OTHER_KEYS) {
-            return false;
-        }
-        Key last = Item.objectsIn(wanted, collection.range())
-                .reduce((earlier, later) -> later)
-                .orElseThrow()
-                .key();
-        var loaded = new KeyRange(collection.range().from(), last.successor());
-        return held.firstIn(loaded) != null
-                && held.get(last) == null
-                && Item.objectsIn(held, loaded).allMatch(item -> Item.has(wanted, item))
-                && !hasMissingValueAppended(held, last);
-    }
-
-    /** An export of a queue that was once imported begins with those items too, and goes on with the appended ones. */
-    private boolean hasMissingValueAppended(Pages held, Key last) {
-        Set<ByteBuffer> appended = Item.objectsIn(
-                        held, new KeyRange(last.successor(), collection.range().to()))
-                .map(item -> ByteBuffer.wrap(item.object()))
-                .collect(Collectors.toSet());
-        return Item.objectsIn(wanted, collection.range())
-                .anyMatch(item -> held.get(item.key()) == null && appended.contains(ByteBuffer.wrap(item.object())));
+                && (!itemsOnlyIn(held, wanted).hasNext() || conflicts.mayOverwrite(share, collection.prefix()));
     }
 
     /** Compares what applications see, to which a list's positions and a queue's keys do not belong. */
@@ -145,7 +109,7 @@ final class Sequence implements Step {
         if (!isNeededIn(held)) {
             return Optional.of(Collections.emptyIterator());
         }
-        Iterator<Item> inTheWay = inTheWayIn(held);
+        Iterator<Item> inTheWay = itemsOnlyIn(held, wanted);
         if (inTheWay.hasNext()) {
             for (Item item : take(inTheWay, mostBytes)) {
                 item.objects().forEach(object -> writer.write(new Change.Delete(object.key())));

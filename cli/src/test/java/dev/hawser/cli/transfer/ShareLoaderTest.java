@@ -1,6 +1,7 @@
 package dev.hawser.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stops a load at each of its transactions, or writes just before each, and checks every collection. */
 class ShareLoaderTest {
@@ -92,19 +94,36 @@ class ShareLoaderTest {
                 share -> assertThat(queued(share)).isEqualTo(upTo(queued(share).size())));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/an-append-keeps-an-import-from-finishing.md",
+            withExceptions = AssertionError.class)
+    void aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile() {
+        for (OnConflict onConflict : List.of(OnConflict.REFUSE, OnConflict.KEEP, OnConflict.OVERWRITE)) {
+            Share share = newShare();
+            assertThatThrownBy(() -> load(
+                            share, MANY, onConflict, number -> queued(share).isEmpty()))
+                    .hasMessageContaining("killed");
+            assertThat(queued(share)).hasSizeBetween(1, MANY - 1);
+            commit(tx -> jobs(share).append(tx, new Item(MANY, "")));
+
+            assertThatCode(() -> load(share, MANY, onConflict, number -> true)).doesNotThrowAnyException();
+
+            assertThat(queued(share)).isEqualTo(upTo(MANY + 1));
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
-    void aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile(OnConflict onConflict) throws IOException {
+    void twoQueuesThatBeginAlikeAreNotMerged(OnConflict onConflict) throws IOException {
         Share share = newShare();
-        assertThatThrownBy(() ->
-                        load(share, MANY, onConflict, number -> queued(share).isEmpty()))
-                .hasMessageContaining("killed");
-        assertThat(queued(share)).hasSizeBetween(1, MANY - 1);
-        commit(tx -> jobs(share).append(tx, new Item(MANY, "")));
+        load(share, 1, onConflict, number -> true);
+        commit(tx -> jobs(share).append(tx, new Item(-1, "")));
 
-        load(share, MANY, onConflict, number -> true);
+        Throwable refusal = catchThrowable(() -> load(share, 3, onConflict, number -> true));
 
-        assertThat(queued(share)).isEqualTo(upTo(MANY + 1));
+        assertThat(queued(share)).isEqualTo(onConflict == OnConflict.OVERWRITE ? upTo(3) : List.of(0, -1));
+        assertThat(refusal instanceof ShareLoader.ConflictException).isEqualTo(onConflict == OnConflict.REFUSE);
     }
 
     @ParameterizedTest
