@@ -188,6 +188,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
 | [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
 | [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
+| [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | open |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
@@ -213,6 +214,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
+| [An import merges two queues that begin alike](an-import-merges-two-queues-that-begin-alike.md) | none | wrong answer | fixed |
 | [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | fixed |
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
 | [An import gives a lease back to a holder that was fenced](an-import-revives-an-ended-lease.md) | none | wrong answer | fixed |
@@ -297,7 +299,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A nearly full store fills its disk when it catches up](a-full-store-that-catches-up-stops-for-good.md) | a-full-store-that-catches-up-stops-for-good | crash | fixed |
 | [A checkpoint that hangs lets the log fill the heap](a-hung-checkpoint-lets-the-log-fill-the-heap.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
-| [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | fixed |
+| [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | partly fixed |
 | [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |
@@ -465,7 +467,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
 | [A lease's acquire throws in a share that is not open](acquire-does-not-wait-in-an-unopened-share.md) | none | broken promise | fixed |
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | K32 | broken promise | open |
-| [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | fixed |
+| [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | open |
 | [A TypeScript call that waits for a lost group holds up calls on healthy shares](an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md) | a tester | broken promise | fixed |
 | [An earlier read made TypeScript refuse a new record that had one of its values by chance](an-earlier-read-refuses-a-new-typescript-record.md) | a tester | broken promise | fixed |
 | [An emptied server joins a recovered cluster](an-emptied-server-joins-a-recovered-cluster.md) | K10 | broken promise | fixed |
@@ -531,7 +533,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
-| [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
+| [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | partly fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
 | [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
