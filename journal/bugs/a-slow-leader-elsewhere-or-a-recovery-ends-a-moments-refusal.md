@@ -1,8 +1,8 @@
 # A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment
 
-Reports: a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal. Harm: wrong answer. State: open.
+Reports: a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal. Harm: wrong answer. State: partly fixed.
 
-**For users.** After a clock was over 10 s behind, a snapshot at a time of day can have later commits if another leader is still behind, or after a recovery.
+**For users.** If a clock over 10 s behind stamped a share's last commits, a slow leader elsewhere or a recovery can give `snapshotAt` later commits.
 
 **Found by** a tester of the fix to [one early stamp](one-early-stamp-changes-every-moment-since.md).
 
@@ -10,4 +10,10 @@ Reports: a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal. Harm: wro
 
 **Cause.** `MomentSearch` and its twin in `past.ts` had two witnesses that a clock was behind only for a while. One was the very next commit, which the slow clock stamped too. The other is the present offset between the time of day and the cluster time. But the gateway tells the lowest clock of all leaders, and a recovery makes the cluster time leap.
 
-**Test.** `WholeHistoryTest.aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalOfAMoment` and `aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalForAQuietShare` are expected to fail.
+**Fix.** While a moment is doubtful, both clients read on in the shares' history up to the present, and every later commit is a witness.
+
+**What is left.** If the shares got no right stamp after the slow ones, or none before the recovery, their history looks like that of a clock that was set back for good. The witness would have to come from other shares or from the gateway.
+
+**Cost.** A doubtful moment that is accepted reads the later history twice, since the snapshot reads it too. After a clock was set back for good, one later stamp that is far ahead now keeps the moments that were passed twice refused.
+
+**Test.** `WholeHistoryTest.aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalOfAMoment` and `past.test.ts`. `WholeHistoryTest.aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalForAQuietShare` is expected to fail.

@@ -166,9 +166,9 @@ export class Past {
     const momentMs = moment.getTime();
     let [last, lastMs, highestMs, firstLater, isDoubtful] = [laterAfter, 0, 0, Infinity, false];
     let previous = '';
-    const conclude = (nextOffsetMs = -Infinity) => {
+    const refuseIfContradicted = (nextOffsetMs = -Infinity) => {
       const offsetMs = Math.max(nextOffsetMs, (Number(timeOfDayMicros) - latest) / 1000);
-      if (!isDoubtful || last / 1000 + offsetMs <= Math.max(momentMs, lastMs + SKEW_MS)) return last;
+      if (!isDoubtful || last / 1000 + offsetMs <= Math.max(momentMs, lastMs + SKEW_MS)) return;
       throw new HawserError(
         `${moment.toISOString()} is ambiguous, as a server's clock was behind. Give a cluster time: ${firstLater - 1} has no ` +
           `commit that was stamped later, and ${last} has all that were stamped by then.`,
@@ -181,14 +181,19 @@ export class Past {
         if (commit === previous) continue;
         previous = commit;
         const [time, stampMs] = [timeOf(commit), readStamp(record).timeOfDay.getTime()];
-        if (time > end) return conclude(stampMs - time / 1000);
+        if (time > end) {
+          if (!isDoubtful) return last;
+          refuseIfContradicted(stampMs - time / 1000);
+          continue;
+        }
         highestMs = Math.max(highestMs, stampMs);
         if (stampMs > momentMs) firstLater = Math.min(firstLater, time);
         else [last, lastMs, isDoubtful] = [time, stampMs, firstLater < time && highestMs - stampMs > SKEW_MS];
       }
       position = page.through;
     }
-    return conclude();
+    refuseIfContradicted();
+    return last;
   }
 
   async #page(position: HistoryPosition): Promise<Incoming<'feedPage'>> {

@@ -61,3 +61,11 @@ test('one early stamp adds no later commit to a moment', async () => {
   await expect(timeOf(140, 100)).rejects.toThrow('is ambiguous');
   await expect(timeOf(102, 50, 103)).rejects.toThrow('is ambiguous');
 });
+
+test('any later stamp shows that a clock was behind, though the slowest leader still is', async () => {
+  const found = { kind: 'timeFound', time: 500, laterAfter: 300 };
+  const snapshotOf = (...seconds: number[]) => scripted(found, stamped(...seconds)).past.snapshotAt(new Date(196_000));
+
+  expect((await snapshotOf(235, 195, 197, 198)).time).toBe(500);
+  await expect(snapshotOf(235, 195, 197, 238)).rejects.toThrow('is ambiguous');
+});

@@ -61,7 +61,8 @@ public final class MomentSearch {
     private CompletableFuture<Long> read(HistoryPosition after, ToProcess.Present present) {
         long offsetMicros = present.timeOfDayMicros() - present.latest();
         if (after.covers(found.time()) && (!isDoubtful || after.covers(present.latest()))) {
-            return CompletableFuture.completedFuture(conclude(offsetMicros));
+            refuseIfContradicted(offsetMicros);
+            return CompletableFuture.completedFuture(last);
         }
         return feeds.page(pattern, after).thenCompose(page -> {
             for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
@@ -71,8 +72,10 @@ public final class MomentSearch {
                 endOfCommit = record.position().endOfCommit();
                 long time = record.position().time();
                 if (time > found.time()) {
-                    return CompletableFuture.completedFuture(
-                            conclude(Math.max(offsetMicros, record.timeOfDayMicros() - time)));
+                    if (!isDoubtful) {
+                        return CompletableFuture.completedFuture(last);
+                    }
+                    refuseIfContradicted(Math.max(offsetMicros, record.timeOfDayMicros() - time));
                 } else if (record.timeOfDayMicros() > momentMicros) {
                     firstLater = Math.min(firstLater, time);
                     highestMicros = Math.max(highestMicros, record.timeOfDayMicros());
@@ -87,13 +90,12 @@ public final class MomentSearch {
     }
 
     /** Takes how far later clocks are from the cluster time, which tells what they would have stamped the last commit with. */
-    private long conclude(long offsetMicros) {
+    private void refuseIfContradicted(long offsetMicros) {
         if (isDoubtful && last + offsetMicros > Math.max(momentMicros, lastMicros + SKEW_MICROS)) {
             throw new HawserException(
                     ("%s is ambiguous, as a server's clock was behind. Give a cluster time: %d has no commit that was stamped later, and %d"
                                     + " has all that were stamped by then.")
                             .formatted(moment, firstLater - 1, last));
         }
-        return last;
     }
 }

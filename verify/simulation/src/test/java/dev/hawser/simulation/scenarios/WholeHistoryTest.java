@@ -388,9 +388,6 @@ class WholeHistoryTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md",
-            withExceptions = AssertionError.class)
     void aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalOfAMoment() {
         assertThat(askBesideASlowLeader(1)).hasStackTraceContaining("is ambiguous");
     }
