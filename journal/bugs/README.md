@@ -188,7 +188,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
 | [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
 | [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
-| [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | open |
+| [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | partly fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
