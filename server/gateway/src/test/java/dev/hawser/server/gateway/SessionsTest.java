@@ -189,6 +189,24 @@ class SessionsTest {
         assertThat(older.take(ToProcess.Switched.class)).isEmpty();
     }
 
+    @Test
+    void duringAnUpgradeASessionSpeaksWhicheverVersionTheClusterHasReached() {
+        var hello = new Hello(ToGateway.VERSION, 0, "", 0, List.of()).speakingUpTo(Versions.CLIENT.newest());
+        scene.catalog.clusterVersion = Versions.CLUSTER.oldest();
+        var lasting = new ScriptedProcess(scene);
+        lasting.say(hello);
+
+        for (int version = Versions.CLUSTER.oldest() + 1; version <= Versions.CLUSTER.newest(); version++) {
+            scene.catalog.clusterVersion = version;
+            var fresh = new ScriptedProcess(scene);
+            fresh.say(hello);
+            scene.runMillis(500);
+
+            assertThat(fresh.takeOne(ToProcess.Welcome.class).version()).isEqualTo(version);
+            assertThat(lasting.takeOne(ToProcess.Switched.class).version()).isEqualTo(version);
+        }
+    }
+
     private Code greet(ToGateway message) {
         var process = new ScriptedProcess(scene);
         process.say(message);

@@ -62,7 +62,9 @@ final class Connection implements Link.Listener {
     private List<String> gatewaysTold = List.of();
     private int commitLimitTold;
 
-    /** What the session would speak if the cluster had switched to it, or 0. */
+    private int versionTold;
+
+    /** The newest version that the process speaks, or 0 if this session need not hear of a switch. */
     private int awaitedVersion;
 
     private boolean closed;
@@ -253,11 +255,11 @@ final class Connection implements Link.Listener {
         return null;
     }
 
-    /** A newer version may need something of other servers, so it waits until the cluster has switched. */
+    /** A newer version may need something of other servers, so it waits until the cluster has switched. The two versions rise together. */
     private Versions spokenVersions() {
-        return services.catalog().clusterVersion() < Versions.CLUSTER.newest()
-                ? new Versions(ToGateway.VERSION, ToGateway.VERSION)
-                : Versions.CLIENT;
+        int cluster = services.catalog().clusterVersion();
+        return new Versions(
+                ToGateway.VERSION, Math.max(ToGateway.VERSION, Math.min(cluster, Versions.CLIENT.newest())));
     }
 
     /** An operator must be able to ask for the status, which says what is wrong. */
@@ -331,8 +333,8 @@ final class Connection implements Link.Listener {
         gatewaysTold = catalog.gateways();
         commitLimitTold = services.fullHeaps().commitLimit();
         int version = Math.min(hello.newestVersion(), spokenVersions().newest());
-        int best = Math.min(hello.newestVersion(), Versions.CLIENT.newest());
-        awaitedVersion = best > version && !hello.isSecondSession() ? best : 0;
+        versionTold = version;
+        awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
@@ -438,9 +440,10 @@ final class Connection implements Link.Listener {
 
     /** A session can outlast a rolling upgrade by months, and its process needs the new version for some of its checks. */
     private void tellOfSwitch() {
-        if (awaitedVersion != 0 && awaitedVersion <= spokenVersions().newest()) {
-            outlet.send(new ToProcess.Switched(awaitedVersion));
-            awaitedVersion = 0;
+        int version = Math.min(awaitedVersion, spokenVersions().newest());
+        if (version > versionTold) {
+            versionTold = version;
+            outlet.send(new ToProcess.Switched(version));
         }
     }
 
