@@ -30,3 +30,5 @@ This was the third such straggler, so the judge no longer needs a quiet cluster 
 `PastAudit` also rejects a moment that reaches too far. It accepts a refusal only if the stamps went back by more than 10 s, and the error names the right time.
 
 `FatesTest` lists consumers as restored, and two tests of `ContinuousBackupTest` have gained assertions on them.
+
+`KeptHistoryTest.aRemovalAfterARecoveryWaitsForTheHistoryThatWasOnItsWay` was meant to start the former holders 20 s late, but the installation had already started them. It now kills them first. Its assertions are the same, and it passed with no change to the product.

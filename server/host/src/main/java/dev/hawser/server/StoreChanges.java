@@ -9,6 +9,7 @@ import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
 import dev.hawser.server.placement.SingleFlight;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,11 +74,12 @@ final class StoreChanges {
                 next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
         // Only its place in the set keeps a store from being removed, once its groups are retired or recovered
         // elsewhere.
+        IntPredicate isUp = control.paths().liveness()::isUp;
+        // Without a majority nothing commits until a store that is down has left.
+        boolean canWait = layout.storeSet().hasMajority(isUp);
         boolean letsSourceGo = isJustRecovered
                 || layout.storeSet().members().stream()
-                        .anyMatch(store -> next.isEmpty()
-                                || (!next.contains(store)
-                                        && control.paths().liveness().isUp(store)));
+                        .anyMatch(store -> next.isEmpty() || (!next.contains(store) && (canWait || isUp.test(store))));
         boolean waits = (letsSourceGo && awaitsHistory.test(layout)) || awaitsGrowth;
         if (version == 0 || (!waits && areAllLed(layout))) {
             submit(new Command.ChangeStores(version, next));

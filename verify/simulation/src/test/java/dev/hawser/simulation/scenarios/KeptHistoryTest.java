@@ -61,6 +61,36 @@ class KeptHistoryTest extends FeedStory {
     }
 
     @ParameterizedTest
+    @CsvSource({"1, remove", "3, drain"})
+    void alsoIfTheClusterHasGrownAgainAndTheFormerHoldersAreDown(int replicas, String order) {
+        story = new Scenario(replicas, 2 * replicas, 2);
+        write(story.connect(), "share1", 20, 2_000);
+        List<Integer> former = holdersOf(2);
+        var operator = new Operator(story);
+        story.cluster.addServer(true, false).start();
+        story.passMillis(8_000);
+        Runnable fetch = holdUpFetching();
+        operator.order("merge", Order.forGroups(1));
+        operator.awaitStatus(status -> status.merge() == null);
+        former.forEach(store -> operator.order(order, Order.forServer(store)));
+        story.passMillis(10_000);
+        operator.order("grow", Order.forGroups(2));
+        story.passMillis(5_000);
+        former.forEach(store -> story.cluster.server(store).kill());
+        story.passMillis(20_000);
+        assertThat(former).allMatch(store -> isMember(operator.status(), store));
+        former.forEach(store -> story.cluster.server(store).start());
+        story.passMillis(5_000);
+        former.forEach(store -> operator.order("remove", Order.forServer(store)));
+        story.passMillis(5_000);
+
+        assertThat(former).allMatch(store -> isMember(operator.status(), store));
+        fetch.run();
+        awaitRemoval(operator, former);
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(20);
+    }
+
+    @ParameterizedTest
     @CsvSource({"1, false", "1, true", "3, false", "3, true"})
     void aRemovalAfterARecoveryWaitsForTheHistoryThatWasOnItsWay(int replicas, boolean merges) {
         story = new Scenario(replicas, 2 * replicas, 2);
@@ -77,8 +107,8 @@ class KeptHistoryTest extends FeedStory {
         }
         installRecovery(story.cluster.servers());
         story.cluster.servers().stream()
-                .filter(server -> !former.contains(server.id()))
-                .forEach(SimulatedServer::start);
+                .filter(server -> former.contains(server.id()))
+                .forEach(SimulatedServer::kill);
         story.passMillis(20_000);
         former.forEach(store -> story.cluster.server(store).start());
         story.passMillis(5_000);

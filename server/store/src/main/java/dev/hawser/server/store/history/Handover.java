@@ -4,7 +4,6 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ServerEntry;
-import dev.hawser.server.peers.Coverage;
 import dev.hawser.server.peers.GroupCoverage;
 import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.peers.Paths;
@@ -139,15 +138,20 @@ public final class Handover {
      */
     private boolean mayBeOnSilentStores(int group, Layout layout) {
         Map<Integer, Holdings> answers = poll.currentSince(sinceMicros);
-        long silent = layout.members().stream()
+        List<Integer> silent = layout.members().stream()
                 .filter(store -> layout.storeSet().members().contains(store.id()) && !answers.containsKey(store.id()))
                 .filter(store -> isAwaited(store, layout))
-                .count();
-        return layout.groupCount() == 1
-                && 2 * silent > layout.replicas()
+                .map(ServerEntry::id)
+                .toList();
+        boolean isAnyToLeave =
+                layout.groupCount() == 1 || !layout.wantedStores().containsAll(silent);
+        // What lies before the start of the survivor's own history is past the retention.
+        long start = HoldingsPoll.coverageOf(keeper, layout.group(keeper).wanted(), answers)
+                .start();
+        return isAnyToLeave
+                && 2 * silent.size() > layout.replicas()
                 && answers.values().stream()
                         .map(answer -> answer.of(group))
-                        .map(Coverage::wanted)
-                        .anyMatch(holes -> !holes.isEmpty());
+                        .anyMatch(own -> !own.wanted().isEmpty() && own.wholeAfter() > start);
     }
 }
