@@ -186,6 +186,12 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public long pastStart() {
+        Directory directory = control.copy().latest();
+        return directory == null ? 0 : directory.provenance().pastStart();
+    }
+
+    @Override
     public long outcomesFrom() {
         Directory directory = control.copy().latest();
         return directory == null ? 0 : directory.provenance().outcomesFrom();

@@ -40,6 +40,9 @@ public interface Catalog extends Roster {
     /** See {@link Provenance#outcomesFrom}. It is 0 unless the cluster was restored from a backup, or recovered with a loss. */
     long outcomesFrom();
 
+    /** See {@link Provenance#pastStart}. */
+    long pastStart();
+
     /** See {@link Releases#shortOwnersEnd}. */
     long shortOwnersEnd();
 

@@ -117,6 +117,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public long pastStart() {
+        return startTime;
+    }
+
+    @Override
     public long outcomesFrom() {
         return startTime;
     }

@@ -312,6 +312,21 @@ class WholeHistoryTest extends FeedStory {
     }
 
     @Test
+    void theStatusCountsTheHistoryFromTheEndOfARestore() {
+        var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
+        cluster.awaitReady();
+        SimulatedClient tool = cluster.newClient(0);
+        String order = Json.write(Order.forBackup(5, Micros.ofSeconds(30 * 24 * 3_600)));
+        for (String step : List.of("begin-restore", "finish-restore")) {
+            cluster.await(tool.hawser().adminAsync(step, order), Micros.ofSeconds(10), step);
+        }
+        cluster.timeline().runFor(Micros.ofSeconds(5));
+
+        assertThat(cluster.status().history().stores().get(0).wholeMicros())
+                .isBetween(Micros.ofSeconds(3), Micros.ofSeconds(6));
+    }
+
+    @Test
     void aRestoredConsumerIsToldOfTheGapAndThenGetsOnlyNewCommits() {
         var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
         long patience = Micros.ofSeconds(10);

@@ -618,7 +618,7 @@ public final class HistoryService {
         Lineage lineage = catalog.lineage();
         return new HistoryReport(
                 retention.bytes(),
-                lineage.microsBetween(wholeAfter, now),
+                lineage.microsBetween(Math.max(wholeAfter, catalog.pastStart()), now),
                 fetching,
                 shortage,
                 refusesWrites(),
