@@ -41,6 +41,15 @@ public record HistoryPosition(long time, TxId id, long part) implements Comparab
         return new HistoryPosition(time, id, LAST_PART);
     }
 
+    /** Returns the start of a consumer that no process has been given yet. It reads as the end of the time, and sorts just before that. */
+    public static HistoryPosition tentativelyAfter(long time) {
+        return new HistoryPosition(time, LAST_ID, LAST_PART - 1);
+    }
+
+    public boolean isTentative() {
+        return equals(tentativelyAfter(time));
+    }
+
     public HistoryPosition endOfCommit() {
         return after(time, id);
     }

@@ -15,7 +15,9 @@ public record ConsumerChange(Kind kind, ConsumerEntry entry, boolean byAdmin) {
     public enum Kind {
         CREATE,
         KEEP_POSITION,
-        REMOVE
+        REMOVE,
+        /** Keeps the position only in place of a tentative one, so that all who open a new consumer get the same start. */
+        SETTLE_START
     }
 
     public void write(ByteWriter out) {

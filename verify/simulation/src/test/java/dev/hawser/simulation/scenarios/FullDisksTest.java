@@ -120,6 +120,29 @@ class FullDisksTest extends FeedStory {
         }
     }
 
+    @Test
+    void soDoesAProcessThatOpensItWhileAnotherIsCreatingIt() {
+        SimulatedClient first = story.connect();
+        SimulatedClient second = story.connect();
+        story.cluster.stores().forEach(store -> store.disk().setCapacity(DISK_BYTES));
+        for (int millis = 3_000; millis < 3_500; millis += 130) {
+            story.passMillis(millis);
+            var creation = first.hawser().feeds().open("billing", "share*", Feed.Start.NOW);
+            story.passMillis(30);
+            FeedReader feed = story.await(second.hawser().feeds().open("billing", "share*", Feed.Start.NOW));
+            List<String> confirmed = tryWriting(second, 4, 10);
+            story.passMillis(3_000);
+
+            for (FeedReader each : List.of(open(second, "billing"), feed, story.await(creation))) {
+                assertThat(pages(each, 2))
+                        .extracting(FeedCommit::label)
+                        .hasSize(4)
+                        .isEqualTo(confirmed);
+            }
+            story.await(first.hawser().feeds().remove("billing"));
+        }
+    }
+
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("disks.seeds", 4));
     }

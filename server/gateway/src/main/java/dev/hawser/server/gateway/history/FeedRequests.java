@@ -20,6 +20,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public record FeedRequests(Exchange exchange, Identity identity, int wireVersion, Answer<ToProcess> answer) {
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}._/-]{1,100}");
     private static final String NO_CONSUMER = "*";
+    private static final int FIRST_VERSION_WITH_TENTATIVE_STARTS = 10;
 
     public void take(ToGateway.FeedRequest request) {
         Layout layout = exchange.catalog.layout();
@@ -138,13 +140,23 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                             .mapToLong(ToHistory.Consumers::highest)
                             .max()
                             .orElseThrow();
-                    Answer<Long> createAfter = answer.after(time -> change(
-                            ConsumerChange.Kind.CREATE,
-                            entry(open.consumer(), 0, open.pattern(), HistoryPosition.after(time)),
-                            found -> settleStart(
-                                    time, layout, found.consumers(), settled -> replyToOpen(open, latest, settled))));
+                    Consumer<List<ConsumerEntry>> reply = settled -> replyToOpen(open, latest, settled);
+                    Answer<Long> createAfter = answer.after(time -> {
+                        HistoryPosition start = exchange.catalog.clusterVersion() < FIRST_VERSION_WITH_TENTATIVE_STARTS
+                                ? HistoryPosition.after(time)
+                                : HistoryPosition.tentativelyAfter(time);
+                        change(
+                                ConsumerChange.Kind.CREATE,
+                                entry(open.consumer(), 0, open.pattern(), start),
+                                found -> settleStart(
+                                        kept -> kept.isTentative() || kept.equals(start),
+                                        layout,
+                                        found.consumers(),
+                                        reply));
+                    });
                     if (!all.get(0).consumers().isEmpty()) {
-                        replyToOpen(open, latest, all.get(0).consumers());
+                        settleStart(
+                                HistoryPosition::isTentative, layout, all.get(0).consumers(), reply);
                     } else if (open.fromNow()) {
                         new Starts(exchange, layout)
                                 .ofPresentConsumer(
@@ -159,23 +171,29 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                 }));
     }
 
-    /** Moves a consumer that has just been created at a time past what full stores have dropped before they heard of it. */
-    private void settleStart(long time, Layout layout, List<ConsumerEntry> found, Consumer<List<ConsumerEntry>> next) {
-        if (found.isEmpty() || !found.get(0).position().equals(HistoryPosition.after(time))) {
+    /** Moves a new consumer past what full stores have dropped before they heard of it. Until that is done, no process may be given it. */
+    private void settleStart(
+            Predicate<HistoryPosition> isNew,
+            Layout layout,
+            List<ConsumerEntry> found,
+            Consumer<List<ConsumerEntry>> next) {
+        if (found.isEmpty() || !isNew.test(found.get(0).position())) {
             next.accept(found);
             return;
         }
+        ConsumerEntry consumer = found.get(0);
+        long time = consumer.position().time();
         new Starts(exchange, layout)
                 .ofKeptHistory(Answer.of(
                         start -> {
                             if (start <= time) {
-                                next.accept(found);
+                                settleAt(time, consumer, next);
                             } else {
-                                moveTowards(start, found.get(0), layout, next);
+                                moveTowards(start, consumer, layout, next);
                             }
                         },
                         // It then stays where it is, and is told of any gap.
-                        unheard -> next.accept(found)));
+                        unheard -> settleAt(time, consumer, next)));
     }
 
     /** It stops short of the time if a later commit could still get that. */
@@ -183,14 +201,23 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
         Exchange.<ToHistory.Consumers>askEach(
                 layout.dataGroups(),
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
-                answer.after(all -> {
-                    long start =
-                            all.stream().mapToLong(ToHistory.Consumers::last).reduce(time, Math::min);
-                    change(
-                            ConsumerChange.Kind.KEEP_POSITION,
-                            entry(consumer.name(), consumer.serial(), "", HistoryPosition.after(start)),
-                            moved -> next.accept(moved.consumers()));
-                }));
+                answer.after(all -> settleAt(
+                        all.stream().mapToLong(ToHistory.Consumers::last).reduce(time, Math::min), consumer, next)));
+    }
+
+    private void settleAt(long time, ConsumerEntry consumer, Consumer<List<ConsumerEntry>> next) {
+        HistoryPosition start =
+                HistoryPosition.after(Math.max(time, consumer.position().time()));
+        if (start.equals(consumer.position())) {
+            next.accept(List.of(consumer));
+            return;
+        }
+        change(
+                consumer.position().isTentative()
+                        ? ConsumerChange.Kind.SETTLE_START
+                        : ConsumerChange.Kind.KEEP_POSITION,
+                entry(consumer.name(), consumer.serial(), "", start),
+                moved -> next.accept(moved.consumers()));
     }
 
     private void restore(ToGateway.RestoreConsumer restore, Directory directory) {

@@ -34,7 +34,8 @@ public final class Consumers {
                 && (change.byAdmin() || kept.owner() == asked.owner())) {
             if (change.kind() == ConsumerChange.Kind.REMOVE) {
                 byName.remove(kept.name());
-            } else {
+            } else if (change.kind() == ConsumerChange.Kind.KEEP_POSITION
+                    || kept.position().isTentative()) {
                 byName.put(kept.name(), kept.at(kept.position().max(asked.position())));
             }
         }
