@@ -4,15 +4,8 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.net.channel.Preamble;
-import java.io.BufferedInputStream;
-import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,84 +13,64 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A session that sends whatever it is given without holding back, and notes the kinds of the answers. */
-final class RawSession {
+final class RawSession implements RawLink.Receiver {
     private static final long PROBE_MILLIS = 50;
 
-    private final Socket socket;
-    private final DataOutputStream out;
+    private final ByteArrayOutputStream parts = new ByteArrayOutputStream();
     private final CompletableFuture<ToProcess.Welcome> welcome = new CompletableFuture<>();
     private final Set<Object> heard = ConcurrentHashMap.newKeySet();
     private final CountDownLatch awaited;
     private final Class<? extends ToProcess> answer;
-    private volatile long receivedBytes;
+    private final AtomicLong receivedBytes = new AtomicLong();
 
-    /** Dials, and is done after so many answers of the kind or failures in their place, and a pulse. */
-    RawSession(InetSocketAddress gateway, Class<? extends ToProcess> answer, int answers) throws IOException {
+    /** It is done after so many answers of the kind or failures in their place, and a pulse. */
+    RawSession(Class<? extends ToProcess> answer, int answers) {
         this.answer = answer;
         awaited = new CountDownLatch(answers + 1);
-        socket = new Socket(gateway.getHostString(), gateway.getPort());
-        socket.setTcpNoDelay(true);
-        out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
     }
 
     /** Returns the classes of all that it has heard, and any problems and consumers. The gateway may hang up at any point. */
-    Set<Object> say(ToGateway.Hello hello, Function<ToProcess.Welcome, Stream<ToGateway>> messages)
+    Set<Object> say(RawLink.Dialer dialer, String gateway, ToGateway.Hello hello, Function<ToProcess.Welcome, Stream<ToGateway>> messages)
             throws InterruptedException {
-        var reader = new Thread(this::read);
-        reader.start();
-        try (socket) {
-            out.writeInt(Preamble.CLIENT.magic());
-            send(hello);
+        try (RawLink out = dialer.dial(gateway, this)) {
+            out.send(hello.encode());
             out.flush();
             for (Iterator<ToGateway> next = messages.apply(welcome.join()).iterator(); next.hasNext(); ) {
-                send(next.next());
+                out.send(next.next().encode());
             }
             long probe = 0;
             do {
-                send(new ToGateway.Receipt(receivedBytes));
-                send(new ToGateway.Probe(++probe));
+                out.send(new ToGateway.Receipt(receivedBytes.get()).encode());
+                out.send(new ToGateway.Probe(++probe).encode());
                 out.flush();
             } while (!awaited.await(PROBE_MILLIS, TimeUnit.MILLISECONDS));
         } catch (IOException | CompletionException hungUp) {
             heard.add(IOException.class);
         }
-        reader.join();
         return heard;
     }
 
-    private void send(ToGateway message) throws IOException {
-        byte[] packet = message.encode();
-        out.writeInt(packet.length);
-        out.write(packet);
+    @Override
+    public void onPacket(byte[] packet) {
+        receivedBytes.addAndGet(packet.length);
+        take(packet);
     }
 
-    private void read() {
-        var parts = new ByteArrayOutputStream();
-        try {
-            var in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-            long bytes = 0;
-            for (int length = in.readInt(); length >= 0; length = in.readInt()) {
-                byte[] packet = new byte[length];
-                in.readFully(packet);
-                bytes += length;
-                receivedBytes = bytes;
-                take(packet, parts);
-            }
-        } catch (IOException closed) {
-            heard.add(IOException.class);
-        } finally {
-            welcome.completeExceptionally(new IOException("the gateway has hung up"));
-            while (awaited.getCount() > 0) {
-                awaited.countDown();
-            }
+    @Override
+    public void onEnd() {
+        heard.add(IOException.class);
+        welcome.completeExceptionally(new IOException("the gateway has hung up"));
+        while (awaited.getCount() > 0) {
+            awaited.countDown();
         }
     }
 
-    private void take(byte[] packet, ByteArrayOutputStream parts) {
+    private void take(byte[] packet) {
         for (var in = new ByteReader(packet); in.hasMore(); ) {
             ToProcess message = ToProcess.read(in);
             boolean isFirst = heard.add(message.getClass());
@@ -110,7 +83,7 @@ final class RawSession {
                 if (part.isLast()) {
                     byte[] whole = parts.toByteArray();
                     parts.reset();
-                    take(whole, parts);
+                    take(whole);
                 }
             } else if (message instanceof ToProcess.Welcome greeting) {
                 welcome.complete(greeting);
