@@ -2,6 +2,9 @@ package dev.hawser.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
@@ -14,7 +17,6 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.launch.LargestRequests.Asking;
 import dev.hawser.launch.LargestRequests.HttpRow;
 import dev.hawser.launch.LargestRequests.Row;
-import dev.hawser.net.channel.Addresses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -32,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -53,6 +56,7 @@ class EveryRequestInACrowdTest {
     private static final int SESSIONS = 40;
     private static final int HTTP_CALLERS = 100;
 
+    private static final List<RawLink.Dialer> DIALERS = List.of(RawLink.Tcp::new, RawLink.Web::new);
     private static final AtomicLong ORIGINS = new AtomicLong();
 
     private static LocalCluster cluster;
@@ -85,8 +89,13 @@ class EveryRequestInACrowdTest {
         service.admin("create-index", """
                 {"name": "vessels", "pattern": "plans", "map": "slots", "field": "vessel", "unique": false}""");
         position = service.feed("audit", LargestRequests.SHARE).position();
-        consumer = new RawSession(Addresses.parse(cluster.addresses()), ToProcess.Consumers.class, 1)
-                .say(LargestRequests.hello(List.of()), welcome -> Stream.of(new ToGateway.ListConsumers(1))).stream()
+        consumer = new RawSession(ToProcess.Consumers.class, 1)
+                        .say(
+                                RawLink.Tcp::new,
+                                cluster.addresses(),
+                                LargestRequests.hello(List.of()),
+                                welcome -> Stream.of(new ToGateway.ListConsumers(1)))
+                        .stream()
                         .filter(ConsumerEntry.class::isInstance)
                         .map(ConsumerEntry.class::cast)
                         .findAny()
@@ -137,11 +146,13 @@ class EveryRequestInACrowdTest {
     void onTheWire(Row row) throws Exception {
         ToGateway.Hello hello = LargestRequests.hello(row.opensShare() ? List.of(share) : List.of());
 
+        var sessions = new AtomicInteger();
         Set<Object> heard = atOnce(SESSIONS, () -> {
             long origin = ORIGINS.addAndGet(1 << 20);
-            return new RawSession(
-                            Addresses.parse(cluster.addresses()), row.answer(), row.awaitsAnswers() ? row.each() : 0)
+            return new RawSession(row.answer(), row.awaitsAnswers() ? row.each() : 0)
                     .say(
+                            DIALERS.get(sessions.getAndIncrement() % DIALERS.size()),
+                            cluster.addresses(),
                             hello,
                             welcome -> IntStream.rangeClosed(1, row.each())
                                     .mapToObj(i -> new Asking(
@@ -182,6 +193,34 @@ class EveryRequestInACrowdTest {
         });
 
         assertThat(statuses).containsAnyOf(200, 201).isSubsetOf(200, 201, 429, 503);
+    }
+
+    /** JSON has six characters for each of these, so the list of 7 MB is a text of 42. */
+    @Test
+    void aListWhoseTextIsLongIsReadOverHttp() throws Exception {
+        int elements = 7_000;
+        Share schedule = service.create("schedule");
+        for (int from = 0; from < elements; from += 1_000) {
+            int first = from;
+            commit(tx -> IntStream.range(first, first + 1_000)
+                    .forEach(i -> schedule.list("j", String.class).append(tx, "" + i, "€" + "\u0001".repeat(1_000))));
+        }
+        schedule.close();
+
+        var json = new ObjectMapper();
+        try (JsonParser answer = json.createParser(
+                dial("/v1/entries?kind=list&collection=j&share=schedule").getInputStream())) {
+            answer.nextToken();
+            assertThat(answer.nextValue()).isEqualTo(JsonToken.START_ARRAY);
+            for (int i = 0; i < elements; i++) {
+                answer.nextToken();
+                assertThat(json.<JsonNode>readTree(answer).get("key").textValue())
+                        .isEqualTo("" + i);
+            }
+            assertThat(List.of(answer.nextValue(), answer.nextValue(), answer.nextValue()))
+                    .containsExactly(JsonToken.END_ARRAY, JsonToken.VALUE_NULL, JsonToken.END_OBJECT);
+        }
+        service.delete(schedule.name());
     }
 
     private static HttpURLConnection dial(String target) throws IOException {

@@ -72,7 +72,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** For each kind of request, the one that is largest, or has the largest answer. A WebSocket carries the same messages. */
+/** For each kind of request, the one that is largest, or has the largest answer. */
 final class LargestRequests {
     /** It has one object of the largest size, and a thousand that an index finds by one value. */
     static final String SHARE = "plans";

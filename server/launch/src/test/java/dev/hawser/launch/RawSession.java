@@ -35,7 +35,11 @@ final class RawSession implements RawLink.Receiver {
     }
 
     /** Returns the classes of all that it has heard, and any problems and consumers. The gateway may hang up at any point. */
-    Set<Object> say(RawLink.Dialer dialer, String gateway, ToGateway.Hello hello, Function<ToProcess.Welcome, Stream<ToGateway>> messages)
+    Set<Object> say(
+            RawLink.Dialer dialer,
+            String gateway,
+            ToGateway.Hello hello,
+            Function<ToProcess.Welcome, Stream<ToGateway>> messages)
             throws InterruptedException {
         try (RawLink out = dialer.dial(gateway, this)) {
             out.send(hello.encode());

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.AccessDeniedException;
@@ -11,13 +12,50 @@ import dev.hawser.Resolution;
 import dev.hawser.ShareDeletedException;
 import dev.hawser.ShareUnavailableException;
 import dev.hawser.UnavailableException;
+import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The status and the body of a response. */
-record Answer(int status, ObjectNode body) {
+/**
+ * The status and the body of a response.
+ *
+ * @param items belong into the body's first member, an empty array. Each is made whenever it is asked for
+ */
+record Answer(int status, ObjectNode body, List<Supplier<JsonNode>> items) {
     private static final Logger LOG = LoggerFactory.getLogger(Answer.class);
+
+    Answer(int status, ObjectNode body) {
+        this(status, body, List.of());
+    }
+
+    static <T> Answer listing(String name, List<T> items, Function<T, JsonNode> toJson) {
+        ObjectNode body = object();
+        body.putArray(name);
+        return new Answer(
+                200,
+                body,
+                items.stream()
+                        .<Supplier<JsonNode>>map(item -> () -> toJson.apply(item))
+                        .toList());
+    }
+
+    /** Returns the text of the body, an item at a time. */
+    Iterator<String> text() {
+        String frame = body + "\n";
+        int place = frame.indexOf('[') + 1;
+        IntFunction<String> part = i -> (i == 0 ? frame.substring(0, place) : ",")
+                + items.get(i).get()
+                + (i == items.size() - 1 ? frame.substring(place) : "");
+        return items.isEmpty()
+                ? List.of(frame).iterator()
+                : IntStream.range(0, items.size()).mapToObj(part).iterator();
+    }
 
     static ObjectNode object() {
         return JsonNodeFactory.instance.objectNode();

@@ -194,28 +194,23 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** Only a caller whose token has been accepted may keep its connection. */
     private void respond(Channel channel, Answer answer, boolean mayStay) {
-        FullHttpResponse response = responseOf(answer);
-        HttpUtil.setKeepAlive(response, mayStay);
-        claim.hold(0);
-        new Caller(channel, claim, unread)
-                .send(response)
-                .addListener(written -> channel.config().setAutoRead(mayStay));
+        new Reply(new Caller(channel, claim, unread), answer, mayStay).start();
     }
 
     /** Returns a refusal in the form that all of this interface's have. */
     public static FullHttpResponse errorResponse(HttpResponseStatus status, String text) {
-        return responseOf(Answer.error(status.code(), text));
+        return responseOf(
+                status.code(), Answer.error(status.code(), text).text().next().getBytes(StandardCharsets.UTF_8));
     }
 
-    private static FullHttpResponse responseOf(Answer answer) {
-        byte[] body = (answer.body() + "\n").getBytes(StandardCharsets.UTF_8);
+    static FullHttpResponse responseOf(int status, byte[] body) {
         var response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(answer.status()), Unpooled.wrappedBuffer(body));
+                HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        if (answer.status() == HttpResponseStatus.UNAUTHORIZED.code()) {
+        if (status == HttpResponseStatus.UNAUTHORIZED.code()) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
         }
         return response;

@@ -49,6 +49,10 @@ public final class HttpRoom {
         return threads;
     }
 
+    static Executor workersFor(long heldBytes) {
+        return heldBytes > LARGE_BYTES ? FOR_LARGE : FOR_SMALL;
+    }
+
     Claim newClaim() {
         return new Claim();
     }
@@ -70,6 +74,10 @@ public final class HttpRoom {
             return true;
         }
 
+        synchronized long heldBytes() {
+            return heldBytes;
+        }
+
         void hold(long bytes) {
             if (!tryHold(bytes)) {
                 throw new FullException();
@@ -83,7 +91,7 @@ public final class HttpRoom {
 
         @Override
         public synchronized void execute(Runnable work) {
-            (heldBytes > LARGE_BYTES ? FOR_LARGE : FOR_SMALL).execute(work);
+            workersFor(heldBytes).execute(work);
         }
     }
 }

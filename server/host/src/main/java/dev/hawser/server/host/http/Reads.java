@@ -1,9 +1,7 @@
 package dev.hawser.server.host.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.util.RawValue;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
@@ -13,6 +11,7 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
@@ -86,12 +85,7 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                     }
                     return new EntryScan.Found(fetched.extract().range(), pagesOf(share, List.of(fetched)));
                 }));
-        return scan.firstPage(range)
-                .thenApply(found -> page(
-                        found.entries().stream()
-                                .map(entry -> asText(toJson(share, entry.key(), Values.copy(entry.object()))))
-                                .toList(),
-                        found.next()));
+        return scan.firstPage(range).thenApply(found -> page(share, found.entries(), found.next()));
     }
 
     private static KeyRanges keysOf(String name, String kind) {
@@ -125,17 +119,9 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                     claim.hold(hits.stream()
                             .mapToLong(hit -> hit.key().length() + hit.object().length() + BYTES_PER_ITEM)
                             .sum());
-                    return hits;
-                })
-                .thenApplyAsync(
-                        hits -> {
-                            ObjectNode body = Answer.object();
-                            ArrayNode entries = body.putArray("entries");
-                            hits.forEach(hit ->
-                                    entries.add(asText(toJson(hit.share(), hit.key(), Values.copy(hit.object())))));
-                            return Answer.ok(body);
-                        },
-                        claim);
+                    return Answer.listing(
+                            "entries", hits, hit -> toJson(hit.share(), hit.key(), Values.copy(hit.object())));
+                });
     }
 
     private static void requireKeyType(String share, Extract extract) {
@@ -182,7 +168,7 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                 ? whole.range()
                 : whole.after(pages.get(pages.size() - 1).extract().range());
         if (rest == null) {
-            return CompletableFuture.completedFuture(page(entriesIn(share, pagesOf(share, pages)), null));
+            return CompletableFuture.completedFuture(page(share, entriesIn(pagesOf(share, pages)), null));
         } else if (tries == 0) {
             throw new UnavailableException("The list is long, and changes too often to be read whole.");
         }
@@ -216,24 +202,24 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         return copy.copy().pages();
     }
 
-    private static List<JsonNode> entriesIn(String share, Pages pages) {
-        List<JsonNode> entries = new ArrayList<>();
-        InOrder.visit(pages, KeyRange.ORDINARY, (key, object) -> entries.add(asText(toJson(share, key, object))));
+    private static List<EntryScan.Entry> entriesIn(Pages pages) {
+        List<EntryScan.Entry> entries = new ArrayList<>();
+        InOrder.visit(
+                pages, KeyRange.ORDINARY, (key, object) -> entries.add(new EntryScan.Entry(key, Slice.of(object))));
         return entries;
-    }
-
-    /** A tree takes ten times the room of its text, so an answer with many entries keeps only that. */
-    private static JsonNode asText(ObjectNode entry) {
-        return entry.rawValueNode(new RawValue(entry.toString()));
     }
 
     private static ObjectNode toJson(String share, Key key, byte[] object) {
         return JsonEntry.toJson(share, key, object, VALUES).put("version", ObjectVersions.of(object));
     }
 
-    private static Answer page(List<JsonNode> entries, @Nullable Key next) {
-        ObjectNode body = Answer.object();
-        body.putArray("entries").addAll(entries);
-        return Answer.ok(body.put("next", next == null ? null : HexFormat.of().formatHex(next.bytes())));
+    private Answer page(String share, List<EntryScan.Entry> entries, @Nullable Key next) {
+        claim.hold(entries.stream()
+                .mapToLong(entry -> entry.key().length() + entry.object().length() + BYTES_PER_ITEM)
+                .sum());
+        Answer page =
+                Answer.listing("entries", entries, entry -> toJson(share, entry.key(), Values.copy(entry.object())));
+        page.body().put("next", next == null ? null : HexFormat.of().formatHex(next.bytes()));
+        return page;
     }
 }

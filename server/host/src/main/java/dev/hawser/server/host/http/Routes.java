@@ -1,6 +1,7 @@
 package dev.hawser.server.host.http;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.hawser.Feed;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
@@ -36,21 +37,13 @@ record Routes(HawserClient hawser, Caller caller) {
     }
 
     private CompletableFuture<Answer> list(String prefix) {
-        return hawser.listAsync(prefix)
-                .thenApply(names -> {
-                    caller.claim()
-                            .hold(names.stream()
-                                    .mapToLong(name -> name.length() + Reads.BYTES_PER_ITEM)
-                                    .sum());
-                    return names;
-                })
-                .thenApplyAsync(
-                        names -> {
-                            ObjectNode body = Answer.object();
-                            names.forEach(body.putArray("shares")::add);
-                            return Answer.ok(body);
-                        },
-                        caller.claim());
+        return hawser.listAsync(prefix).thenApply(names -> {
+            caller.claim()
+                    .hold(names.stream()
+                            .mapToLong(name -> name.length() + Reads.BYTES_PER_ITEM)
+                            .sum());
+            return Answer.listing("shares", names, TextNode::valueOf);
+        });
     }
 
     /** Looks first, as creating a share that exists would download it. */
