@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Feed;
+import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.NotRetainedException;
 import dev.hawser.OutcomeUnknownException;
@@ -103,6 +104,9 @@ class ContinuousBackupTest {
             hawser.admin("create-index", Json.write(seals));
             hawser.create("yard/later");
             hawser.feed("billing", "yard/*");
+            hawser.feed("backup/20270109", "*");
+            // Earlier builds gave the folder's consumer this name.
+            hawser.feed("backup/%08x".formatted(folder.toRealPath().toString().hashCode()), "*");
             following(cluster, () -> {
                 awaitThePresent();
                 hawser.admin("revoke", Json.write(thief));
@@ -121,6 +125,7 @@ class ContinuousBackupTest {
             assertThat(Json.read(hawser.admin("revocations", "{}"), Revocations.class)
                             .all())
                     .containsExactly(thief);
+            assertThat(hawser.consumers()).map(FeedConsumer::name).containsExactly("backup/20270109", "billing");
             Feed feed = hawser.feed("billing", "yard/*", Feed.Start.NOW);
             assertThatThrownBy(feed::next).isInstanceOf(NotRetainedException.class);
         }

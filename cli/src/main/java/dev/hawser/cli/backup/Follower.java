@@ -40,7 +40,10 @@ import org.jspecify.annotations.Nullable;
  * lasts. Later bases, which keep restores short, are made from the folder itself on a second thread.
  */
 final class Follower implements AutoCloseable {
-    private static final String CONSUMER_PREFIX = "backup/";
+    private static final String CONSUMER_PREFIX = "hawser.continuous-backup/";
+
+    /** Earlier builds used this, which an application's consumer may have too. */
+    private static final String FORMER_CONSUMER_PREFIX = "backup/";
 
     /** Matches the consumers of continuous backups. */
     static final Pattern CONSUMER = Pattern.compile(CONSUMER_PREFIX + "[0-9a-f]{8}");
@@ -176,10 +179,11 @@ final class Follower implements AutoCloseable {
             return;
         }
         // The cluster needs the consumer only to warn when the backup falls behind.
-        String consumer = CONSUMER_PREFIX
-                + HexFormat.of()
-                        .toHexDigits(folder.path().toRealPath().toString().hashCode());
+        String id =
+                HexFormat.of().toHexDigits(folder.path().toRealPath().toString().hashCode());
+        String consumer = CONSUMER_PREFIX + id;
         Feed progress = hawser.feed(consumer, "*", Feed.Start.NOW);
+        hawser.removeConsumer(FORMER_CONSUMER_PREFIX + id);
         report.accept("Following the cluster from cluster time %d, as the consumer '%s'."
                 .formatted(position.time(), consumer));
 

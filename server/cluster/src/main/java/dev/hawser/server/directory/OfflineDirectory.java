@@ -2,6 +2,7 @@ package dev.hawser.server.directory;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.server.shares.IdRanges;
@@ -93,7 +94,7 @@ public final class OfflineDirectory implements SealedLog.Player {
 
     /** Tells whether a share's name may be one that {@link #nameless} has made up. */
     public static boolean isMadeUp(int id, String name) {
-        return name.startsWith(NAMELESS + id);
+        return ListedShare.of(id, name).name().matches(NAMELESS + id + "-*");
     }
 
     /** Takes all shares that remain, by id. Every other id up to the highest counts as deleted. */

@@ -310,6 +310,21 @@ class AccessTest {
     }
 
     @Test
+    void anOperatorsSessionEndsWithItsAdminRight() {
+        var admin = new Grant(Right.ADMIN, "*");
+        var operator = new ScriptedProcess(scene);
+        operator.say(new ToGateway.Hello(
+                ToGateway.VERSION, 0, token(6, admin), 0, List.of(), ToGateway.Hello.Role.OPERATOR));
+        operator.say(new Renew(token(6, admin)));
+        assertThat(operator.isClosed()).isFalse();
+
+        operator.say(new Renew(token(6, new Grant(Right.READ, "*"))));
+
+        assertThat(operator.isClosed()).isTrue();
+        assertThat(operator.goodbye()).isEqualTo(Code.FORBIDDEN);
+    }
+
+    @Test
     void aSessionCannotChangeItsIdentity() {
         clerk.say(new Renew(token(6, WRITE_YARD, READ_BERTH)));
         assertThat(clerk.goodbye()).isEqualTo(Code.UNAUTHENTICATED);

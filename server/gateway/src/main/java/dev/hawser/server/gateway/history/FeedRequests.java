@@ -222,9 +222,20 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
 
     private void restore(ToGateway.RestoreConsumer restore, Directory directory) {
         if (directory.provenance().isRestoring(restore.backup())) {
+            ConsumerEntry old = restore.consumer();
+            // An identity's number depends on the cluster's secret, which no backup has.
+            long owner = old.owner() == Identity.UNRESTRICTED.owner()
+                    ? old.owner()
+                    : directory.secret().ownerOf(old.identity());
             change(
                     ConsumerChange.Kind.CREATE,
-                    restore.consumer().at(HistoryPosition.BEFORE_RESTORE),
+                    new ConsumerEntry(
+                            old.name(),
+                            old.serial(),
+                            old.pattern(),
+                            owner,
+                            old.identity(),
+                            HistoryPosition.BEFORE_RESTORE),
                     found -> reply(restore, found.highest(), found.consumers()));
         } else {
             fail(Problem.Code.INVALID, "the cluster has been restored by another run, and is open");

@@ -303,9 +303,10 @@ final class Connection implements Link.Listener {
     }
 
     private void welcome(Hello hello, Identity identity, List<ShareEntry> shares) {
-        Problem problem = hello.operator() && !identity.isAdmin()
-                ? new Problem(Code.FORBIDDEN, "an operator's session takes the admin right on every share")
-                : Rights.toOpen(identity, hello.operator(), shares, services.catalog());
+        Problem problem = Rights.toBe(identity, hello.operator());
+        if (problem == null) {
+            problem = Rights.toOpen(identity, hello.operator(), shares, services.catalog());
+        }
         if (problem == null && isUseless(hello, shares)) {
             problem = OUT_OF_REACH;
         }

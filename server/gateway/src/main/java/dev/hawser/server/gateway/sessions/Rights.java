@@ -39,6 +39,13 @@ final class Rights {
         return new Problem(Problem.Code.FORBIDDEN, "the token grants no " + name + " right on " + share);
     }
 
+    /** A backup takes what its session is shown for all that there is. So this holds for each of a session's tokens. */
+    static @Nullable Problem toBe(Identity identity, boolean isOperator) {
+        return isOperator && !identity.isAdmin()
+                ? new Problem(Problem.Code.FORBIDDEN, "an operator's session takes the admin right on every share")
+                : null;
+    }
+
     /** Returns why a session may not have these shares open, or null. */
     static @Nullable Problem toOpen(Identity identity, boolean isOperator, List<ShareEntry> shares, Catalog catalog) {
         Problem lacking = lackingOnFound(identity, Right.READ, shares);

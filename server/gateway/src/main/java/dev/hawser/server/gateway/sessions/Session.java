@@ -299,6 +299,9 @@ final class Session implements Caller, Fetches.Reader {
         Problem problem = renewed.owner() == identity.owner()
                 ? Rights.lacking(renewed, Right.READ, held)
                 : new Problem(Code.UNAUTHENTICATED, "the new token is of another identity");
+        if (problem == null) {
+            problem = Rights.toBe(renewed, operators);
+        }
         if (problem != null) {
             dismiss.accept(problem);
             return;
