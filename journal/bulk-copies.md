@@ -12,4 +12,4 @@ Imports and restores wrote objects in the order of their keys, and cut them into
 
 `ShareLoader` has the one switch over the kinds of collection. `ShareLoaderTest` loses each transaction of a load in turn, and writes just before each.
 
-An interrupted import cannot be told from an application that has removed a list's end. So if the application has also added to the list, a second run meets a conflict. So it does [in a queue](bugs/an-append-keeps-an-import-from-finishing.md), where it looks like the finished import of a shorter file.
+By its items alone, an interrupted import cannot be told from the finished import of a shorter file. So it [leaves a note](bugs/an-append-keeps-an-import-from-finishing.md) in the share until a large list or queue is whole.

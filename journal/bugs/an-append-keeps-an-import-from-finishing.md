@@ -1,6 +1,6 @@
 # An interrupted import cannot finish a queue that has been appended to
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the fixes to the operator's tools.
 
@@ -10,8 +10,10 @@ Reports: none. Harm: broken promise. State: open.
 
 **What we tried.** A queue counted as an unfinished import if it had some of the file's items under the import's own keys, lacked its last, and had others only behind those. But every file's items get the same keys, so the finished import of a shorter file looks the same. That guess [doubled jobs](an-import-doubles-the-jobs-of-a-queue.md) and [merged queues](an-import-merges-two-queues-that-begin-alike.md), and has been undone.
 
-**What might work.** The keys could depend on a hash of the file's queue, so that the items show which file they came from. That has not been tried.
+**Fix.** The commit with the first items of a large list or queue also writes a note into the share's map `$imports`, with the SHA-256 of all its items. The commit with the last items deletes the note. A run that finds its own note adds what is missing, and leaves alone what applications have added. Any other file meets a conflict, as before. `restore --shares` still refuses a share with other data.
 
-**For users.** An interrupted import cannot be resumed once an application has appended to its queue, as the second run meets a conflict.
+**What we did not choose.** A hash in the items' keys needs no note. But it is gone once workers have taken those items, and it does nothing for lists.
 
-**Test.** `ShareLoaderTest.aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile` is expected to fail.
+**Cost.** The feed and `hawser get` show the note, which only a list or queue of over 256 KB gets. It stays if the import is never finished.
+
+**Test.** `ShareLoaderTest.aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile` and the seeded `loadsThatAreStoppedBesideApplicationsEndWithTheFileAndAllThatWasAdded`, which failed before the fix, and `anotherFileDoesNotFinishAnInterruptedQueue`.

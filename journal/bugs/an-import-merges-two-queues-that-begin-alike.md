@@ -10,6 +10,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** That guess is gone. A queue with an item that the file lacks is another value, which is refused, kept or overwritten, as asked.
 
-**Cost.** The bug of the interrupted import is open again.
+**Cost.** The bug of the interrupted import was open again, until a note in the share replaced the guess.
 
 **Test.** `ShareLoaderTest.twoQueuesThatBeginAlikeAreNotMerged`.

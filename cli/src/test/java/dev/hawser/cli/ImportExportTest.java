@@ -200,6 +200,56 @@ class ImportExportTest {
         assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            12.50 | 9.75 | {"$decimal":"9.75"}
+            12.50 | 9    | {"$decimal":"9"}
+            01067 | 9    | "9"
+            maybe | TRUE | "TRUE"
+            12.5  | 9    | 9
+            12    | 9.75 | 9.75
+            12    | 9.50 | {"$decimal":"9.50"}
+            """)
+    void aColumnTakesTheTypeThatItsMapHolds(String first, String second, String stored) throws IOException {
+        String share = "held/" + first + "/" + second;
+        loadRow(share, "a," + first).succeeded();
+
+        loadRow(share, "b," + second).succeeded();
+        loadRow(share, "b," + second).succeeded();
+        loadRow(share, "a," + first).succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
+                .contains("{\"x\":" + stored + "}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"12.5,1.10,number", "10115,01067,number", "true,yes,boolean"})
+    void aColumnThatItsMapsTypeWouldChangeIsRefused(String first, String second, String type) throws IOException {
+        String share = "unlike/" + first;
+        loadRow(share, "a," + first).succeeded();
+
+        assertThat(loadRow(share, "b," + second).failed()).contains("--type 'x=" + type + "'", "slots/b", "slots/a");
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
+                .hasLineCount(1);
+        load("--share", share, "--type", "x=" + type).succeeded();
+    }
+
+    @Test
+    void theDecimalMarkMakesNumbersOfWhatHadStayedText() throws IOException {
+        assertThat(loadRow("tonnes", "a,24.512").succeeded()).contains("--decimal-mark");
+
+        load("--share", "tonnes", "--decimal-mark", ".", "--overwrite").succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), "tonnes").succeeded())
+                .contains(":24.512}");
+    }
+
+    private Ran loadRow(String share, String row) throws IOException {
+        Files.writeString(file, "key,x\n" + row);
+        return load("--share", share);
+    }
+
     @Test
     void aFileMayHaveMoreSharesThanASessionCanOpen() throws Exception {
         Files.write(

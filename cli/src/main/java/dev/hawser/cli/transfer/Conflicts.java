@@ -5,13 +5,19 @@ import dev.hawser.cli.transfer.ShareLoader.OnConflict;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.LeaseNote;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where the cluster has another value than a load. Any thread may use it. */
 final class Conflicts {
     private final OnConflict rule;
+    private final Set<Map.Entry<String, Key>> leasesLeftOut = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String kept;
 
     Conflicts(OnConflict rule) {
@@ -25,6 +31,28 @@ final class Conflicts {
     /** Tells whether an object is to be written, given what the cluster has under its key. */
     boolean isToWrite(String share, Change.Put put, byte @Nullable [] there) {
         return there == null || (!Arrays.equals(there, put.object()) && mayOverwrite(share, put.key()));
+    }
+
+    /** Tells the same of an entry of a map. An equal value under a lease is not the same, as it goes when that ends. */
+    boolean isEntryToWrite(String share, Change.Put put, Function<Key, byte @Nullable []> held) {
+        byte[] there = held.apply(put.key());
+        Key note = Arrays.equals(there, put.object()) ? LeaseNote.keyFor(put.key()) : null;
+        return (note != null && held.apply(note) != null)
+                ? mayOverwrite(share, put.key())
+                : isToWrite(share, put, there);
+    }
+
+    /** Notes what the cluster has under the key of a leased entry, which replaces nothing. */
+    void meetLease(String share, Change.Put entry, byte @Nullable [] there) {
+        if (there == null || Arrays.equals(there, entry.object())) {
+            leasesLeftOut.remove(Map.entry(share, entry.key()));
+        } else {
+            leasesLeftOut.add(Map.entry(share, entry.key()));
+        }
+    }
+
+    int leasesLeftOut() {
+        return leasesLeftOut.size();
     }
 
     /** Tells whether the other value at a key gives way, or throws if the load is refused for it. */

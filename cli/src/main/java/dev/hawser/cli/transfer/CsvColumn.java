@@ -2,6 +2,8 @@ package dev.hawser.cli.transfer;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.values.CollectionKey;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -66,6 +68,7 @@ final class CsvColumn {
     private @Nullable Type type;
     private DateTimeFormatter dates = DateTimeFormatter.ISO_LOCAL_DATE;
     private boolean isInferred;
+    private boolean isMarkGiven;
     private DecimalMark mark = DecimalMark.POINT;
     private long filled;
     private final Map<Type, Long> cellsByType = new EnumMap<>(Type.class);
@@ -214,6 +217,7 @@ final class CsvColumn {
         Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
         numeric.forEach(column -> column.proofs.forEach(inTable::putIfAbsent));
         for (CsvColumn column : numeric) {
+            column.isMarkGiven = given != null;
             column.mark = given != null ? given : column.findMark(file, inTable, isSeparatedByCommas);
             if (column.isInferred && column.type == Type.NUMBER && column.paddedWith.contains(column.mark)) {
                 column.type = Type.DECIMAL;
@@ -267,6 +271,53 @@ final class CsvColumn {
                             .formatted(first.getValue().text, name, other.text, other.line));
         }
         return first.getKey();
+    }
+
+    boolean isInferred() {
+        return isInferred;
+    }
+
+    /**
+     * Another file's cells may have given the column another type. So it takes the type that its maps hold, and tells whether that is a
+     * change. It throws if that type would not keep the cells as they are.
+     */
+    boolean agreeWith(List<HeldTypes> all, TextFile file) {
+        // The command itself advises --decimal-mark, for numbers that it has stored as text.
+        boolean replacesText = isMarkGiven && ambiguous != null && proofs.isEmpty();
+        List<HeldTypes> maps = all.stream()
+                .filter(held -> held.field().equals(name))
+                .filter(held -> !(replacesText && held.inMap().containsKey(Type.TEXT)))
+                .toList();
+        Type own = Objects.requireNonNull(type);
+        HeldTypes other =
+                maps.stream().filter(held -> !held.allow(own)).findFirst().orElse(null);
+        if (other == null) {
+            return false;
+        }
+        type = Stream.of(own == Type.NUMBER ? Type.DECIMAL : own, Type.TEXT)
+                .filter(candidate -> maps.stream().allMatch(held -> held.allow(candidate)))
+                .findFirst()
+                .orElseThrow(() -> mismatch(own, other, file));
+        return true;
+    }
+
+    private IllegalArgumentException mismatch(Type own, HeldTypes other, TextFile file) {
+        Map.Entry<Type, Key> held =
+                Collections.min(other.inMap().entrySet(), Comparator.comparing(each -> each.getKey() == Type.INTEGER));
+        return new IllegalArgumentException(
+                ("%s: the cells of the column '%s' would give %s the type %s, but %s in the share '%s' has the type %s there."
+                                + " Give --type '%2$s=%7$s' to convert them, or --type '%2$s=%4$s' if they are to differ. Nothing was imported.")
+                        .formatted(
+                                file.name(),
+                                name,
+                                CollectionKey.describe(
+                                        other.inTable().values().iterator().next()),
+                                own.name().toLowerCase(Locale.ROOT),
+                                CollectionKey.describe(held.getValue()),
+                                other.share(),
+                                (held.getKey() == Type.INTEGER ? Type.NUMBER : held.getKey())
+                                        .name()
+                                        .toLowerCase(Locale.ROOT)));
     }
 
     String describeDoubt() {

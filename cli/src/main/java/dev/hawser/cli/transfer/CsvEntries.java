@@ -27,6 +27,7 @@ final class CsvEntries implements EntrySource {
     private final TextFile file;
     private final CsvTable table;
     private final List<CsvColumn> columns = new ArrayList<>();
+    private final List<CsvColumn> adapted = new ArrayList<>();
 
     /** All columns but those that say where a row goes, and are named "share", "collection" or "key". */
     private final List<CsvColumn> fields;
@@ -194,6 +195,28 @@ final class CsvEntries implements EntrySource {
                         .allMatch(column -> column.isNumeric()
                                 || key.contains(column)
                                 || row.cells().get(column.index).isBlank());
+    }
+
+    /** Returns the fields whose types it has taken from their cells. */
+    List<String> inferredFields() {
+        return fields.stream()
+                .filter(CsvColumn::isInferred)
+                .map(column -> column.name)
+                .toList();
+    }
+
+    /** Gives those the types that the cluster's maps hold, and tells whether any has changed. */
+    boolean agreeWith(List<HeldTypes> held) {
+        for (CsvColumn column : fields) {
+            if (column.agreeWith(held, file)) {
+                adapted.add(column);
+            }
+        }
+        return !adapted.isEmpty();
+    }
+
+    String describeAdapted() {
+        return "To agree with the entries that the cluster has, it takes " + join(adapted) + " instead.";
     }
 
     /** Says how it reads the table, so that the user can see a wrong choice. */

@@ -35,7 +35,7 @@ record Entries(String share, List<Change.Put> puts, Consumer<Pages> keyTypeCheck
             puts.forEach(writer::write);
         } else {
             for (Change.Put put : puts) {
-                if (conflicts.isToWrite(share, put, writer.get(put.key()))) {
+                if (conflicts.isEntryToWrite(share, put, writer::get)) {
                     writer.write(put);
                 }
             }

@@ -57,7 +57,7 @@ public final class ExportCommand extends PrintingCommand {
             }
             var values = new TypedJson(referenced::toShow);
             for (ListedShare share : shares) {
-                Pages objects = spool.read(share);
+                Pages objects = LoadNote.removeAllFrom(spool.read(share));
                 if (objects.size() == 0) {
                     lines.add(JsonNodeFactory.instance.objectNode().put("share", share.name())::toString);
                 }

@@ -71,7 +71,7 @@ public final class ImportCommand extends PrintingCommand {
             Path readable = isStandardInput
                     ? saved(System.in)
                     : Files.isRegularFile(given) ? given : saved(Files.newInputStream(given));
-            load(new TextFile(readable, isStandardInput ? "input" : given.toString(), encoding), scratch.newSpool());
+            load(new TextFile(readable, isStandardInput ? "input" : given.toString(), encoding), scratch);
         } catch (ShareLoader.ConflictException conflict) {
             throw new IllegalStateException(
                     conflict.getMessage()
@@ -94,13 +94,25 @@ public final class ImportCommand extends PrintingCommand {
         return copy;
     }
 
-    private void load(TextFile file, Spool spool) throws IOException {
+    private void load(TextFile file, ScratchFile scratch) throws IOException {
         try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
-            var staging = new Staging(file, sourceOf(file), spool);
+            EntrySource source = sourceOf(file);
+            Spool spool = scratch.newSpool();
+            var staging = new Staging(file, source, spool);
             long entries = staging.run();
             if (spool.shares().isEmpty()) {
                 // An export that has failed leaves such a file.
                 throw new IllegalArgumentException(file.name() + " has nothing to import.");
+            }
+            var generations = new Generations(
+                    hawser,
+                    Stream.concat(spool.shares().stream().map(ListedShare::name), staging.referencedShares().stream())
+                            .toList());
+            if (source instanceof CsvEntries table
+                    && table.agreeWith(HeldTypes.find(table.inferredFields(), spool, hawser, generations))) {
+                out().println(table.describeAdapted());
+                spool = scratch.newSpool();
+                entries = new Staging(file, table, spool).run();
             }
             out().printf("The file has %,d objects, and no bad line.%n", entries);
             var loader = new ShareLoader(
@@ -110,10 +122,6 @@ public final class ImportCommand extends PrintingCommand {
                     overwrites
                             ? ShareLoader.OnConflict.OVERWRITE
                             : keepsExisting ? ShareLoader.OnConflict.KEEP : ShareLoader.OnConflict.REFUSE);
-            var generations = new Generations(
-                    hawser,
-                    Stream.concat(spool.shares().stream().map(ListedShare::name), staging.referencedShares().stream())
-                            .toList());
             UnaryOperator<Reference> complete = reference -> reference.generation() == TypedJson.CURRENT_GENERATION
                     ? new Reference(reference.share(), generations.of(reference.share()), reference.key())
                     : reference;

@@ -6,7 +6,7 @@ import dev.hawser.client.raw.ShareWriter;
 import java.util.function.Consumer;
 
 /** Loads a leased entry with its note. The check throws if the share has the collection with another type of key. */
-record LeasedEntry(String share, UnheldLease lease, Consumer<Pages> keyTypeCheck) implements Step {
+record LeasedEntry(String share, UnheldLease lease, Consumer<Pages> keyTypeCheck, Conflicts conflicts) implements Step {
     private static final int NOTE_BYTES = 50;
 
     /** A note's key has the entry's in hexadecimal. */
@@ -18,6 +18,7 @@ record LeasedEntry(String share, UnheldLease lease, Consumer<Pages> keyTypeCheck
     @Override
     public void write(ShareWriter writer) {
         keyTypeCheck.accept(writer.base().pages());
+        conflicts.meetLease(share, lease.entry(), writer.get(lease.entry().key()));
         lease.writeIfFree(writer);
     }
 }

@@ -20,10 +20,12 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a list or a queue. It counts as one value, so the transaction that begins it reads all of it, and only that one can keep or replace
  * what the cluster has. The rest follows in order, one transaction after another, and leaves alone what applications add meanwhile.
+ * While its {@link LoadNote} is there, a later run does the same.
  */
 final class Sequence implements Step {
     private final String share;
@@ -31,6 +33,14 @@ final class Sequence implements Step {
     private final Pages wanted;
     private final Conflicts conflicts;
     private final long bytes;
+    private final LoadNote note;
+
+    /**
+     * What is left to write after the first transaction.
+     *
+     * @param reached in a list that an earlier run has begun, the position that the last element which it has left is meant to have
+     */
+    private record Rest(Iterator<Item> items, @Nullable Key reached) {}
 
     /** Takes the share as it is to be, and as the cluster lately had it. */
     Sequence(String share, CollectionKey collection, Pages wanted, Pages held, Conflicts conflicts) {
@@ -46,6 +56,7 @@ final class Sequence implements Step {
                 ? wanted
                 : Pages.EMPTY.with(List.<Change>copyOf(
                         Item.objectsIn(wanted, collection.range()).toList()));
+        note = new LoadNote(collection, this.wanted);
     }
 
     @Override
@@ -60,8 +71,21 @@ final class Sequence implements Step {
 
     /** Tells whether it is to be written into a share with these objects, or throws if it is refused. */
     boolean isNeededIn(Pages held) {
+        if (isResumedIn(held)) {
+            // An element that an application has changed is refused before anything is written.
+            itemsOnlyIn(wanted, held).forEachRemaining(item -> {
+                var unused = conflicts.isToWrite(
+                        share, item.value(), held.get(item.value().key()));
+            });
+            return true;
+        }
         return !looksTheSameIn(held)
                 && (!itemsOnlyIn(held, wanted).hasNext() || conflicts.mayOverwrite(share, collection.prefix()));
+    }
+
+    /** A restore refuses a share with other data, whenever that came. */
+    private boolean isResumedIn(Pages held) {
+        return conflicts.rule() != ShareLoader.OnConflict.REFUSE_OTHER_KEYS && note.isIn(held);
     }
 
     /** Compares what applications see, to which a list's positions and a queue's keys do not belong. */
@@ -86,30 +110,31 @@ final class Sequence implements Step {
 
     /** Writes one that is too large for a transaction, and returns when that is done. */
     void writeInPieces(BulkWriter writes) {
-        Optional<Iterator<Item>> rest = Optional.empty();
-        while (rest.isEmpty()) {
-            rest = writes.call(tx -> begin(tx.writer(share), TRANSACTION_BYTES));
+        Optional<Rest> begun = Optional.empty();
+        while (begun.isEmpty()) {
+            begun = writes.call(tx -> begin(tx.writer(share), TRANSACTION_BYTES));
         }
-        while (rest.get().hasNext()) {
-            List<Item> piece = take(rest.get(), TRANSACTION_BYTES);
+        Rest rest = begun.get();
+        while (rest.items.hasNext()) {
+            List<Item> piece = take(rest.items, TRANSACTION_BYTES);
+            boolean isLast = !rest.items.hasNext();
             var unused = writes.call(tx -> {
-                ShareWriter writer = tx.writer(share);
-                // Workers and producers at the ends of a queue are no concern of this piece.
-                writer.dependOn(isList() ? collection.range() : rangeOf(piece));
-                add(piece, writer.base().pages(), writer);
+                goOn(piece, isLast, rest.reached, tx.writer(share));
                 return true;
             });
         }
     }
 
     /** Removes what is in the way, and adds the first items. Returns the others, or nothing if more is in the way. */
-    private Optional<Iterator<Item>> begin(ShareWriter writer, long mostBytes) {
+    private Optional<Rest> begin(ShareWriter writer, long mostBytes) {
         writer.dependOn(collection.range());
         Pages held = writer.base().pages();
+        boolean isResumed = note.isReadBy(writer) && isResumedIn(held);
         if (!isNeededIn(held)) {
-            return Optional.of(Collections.emptyIterator());
+            return Optional.of(new Rest(Collections.emptyIterator(), null));
         }
-        Iterator<Item> inTheWay = itemsOnlyIn(held, wanted);
+        note.deleteAny(writer);
+        Iterator<Item> inTheWay = isResumed ? Collections.emptyIterator() : itemsOnlyIn(held, wanted);
         if (inTheWay.hasNext()) {
             for (Item item : take(inTheWay, mostBytes)) {
                 item.objects().forEach(object -> writer.write(new Change.Delete(object.key())));
@@ -119,12 +144,46 @@ final class Sequence implements Step {
             }
             held = writer.pages();
         }
-        Iterator<Item> missing = itemsOnlyIn(wanted, held);
-        add(take(missing, mostBytes), held, writer);
-        return Optional.of(missing);
+        var rest = new Rest(itemsOnlyIn(wanted, held), isResumed && isList() ? lastReachedIn(held) : null);
+        add(take(rest.items, mostBytes), rest.reached, held, writer);
+        if (rest.items.hasNext()) {
+            note.write(writer);
+        }
+        return Optional.of(rest);
     }
 
-    private void add(List<Item> piece, Pages held, ShareWriter writer) {
+    /** Without its note it writes nothing, as that would mix two files, or give workers the same job twice. */
+    private void goOn(List<Item> piece, boolean isLast, @Nullable Key reached, ShareWriter writer) {
+        // Workers and producers at the ends of a queue are no concern of this piece.
+        writer.dependOn(isList() ? collection.range() : rangeOf(piece));
+        Pages held = writer.base().pages();
+        if (note.isReadBy(writer)) {
+            add(piece, reached, held, writer);
+            if (isLast) {
+                note.deleteAny(writer);
+            }
+        } else if (!piece.stream().allMatch(item -> Item.has(held, item.value()))) {
+            throw new IllegalStateException(
+                    "Another import or restore has meanwhile finished or replaced '%s' in the share '%s'."
+                            .formatted(collection.name(), share));
+        }
+    }
+
+    private @Nullable Key lastReachedIn(Pages held) {
+        return positionsOfElementsIn(held, new ListOrder(collection.prefix()).positions())
+                .map(Change.Put::key)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
+    }
+
+    /** Returns those of the wanted positions in a range whose elements the list has anywhere. */
+    private Stream<Change.Put> positionsOfElementsIn(Pages held, KeyRange range) {
+        var order = new ListOrder(collection.prefix());
+        return Item.objectsIn(wanted, range)
+                .filter(position -> held.get(order.keyOf(ListOrder.elementIn(position.object()))) != null);
+    }
+
+    private void add(List<Item> piece, @Nullable Key reached, Pages held, ShareWriter writer) {
         List<Item.Place> places = new ArrayList<>();
         for (Item item : piece) {
             Change.Put value = item.value();
@@ -136,7 +195,7 @@ final class Sequence implements Step {
             }
         }
         if (!places.isEmpty()) {
-            place(places, held, writer);
+            place(places, reached, held, writer);
         }
     }
 
@@ -147,11 +206,17 @@ final class Sequence implements Step {
     }
 
     /** Gives elements their own positions. If an application has taken one from the first on, it inserts them as an application would. */
-    private void place(List<Item.Place> places, Pages held, ShareWriter writer) {
+    private void place(List<Item.Place> places, @Nullable Key reached, Pages held, ShareWriter writer) {
         var later = new KeyRange(
                 places.get(0).byPosition().key(),
                 new ListOrder(collection.prefix()).positions().to());
-        if (Item.objectsIn(held, later).allMatch(position -> Item.has(wanted, position))) {
+        // An earlier run may have inserted later elements in that way.
+        List<Change.Put> displaced = reached == null || !later.contains(reached)
+                ? List.of()
+                : positionsOfElementsIn(held, new KeyRange(later.from(), reached.successor()))
+                        .filter(position -> !Item.has(held, position))
+                        .toList();
+        if (displaced.isEmpty() && Item.objectsIn(held, later).allMatch(position -> Item.has(wanted, position))) {
             for (Item.Place place : places) {
                 writer.write(place.byId());
                 writer.write(place.byPosition());
@@ -159,8 +224,7 @@ final class Sequence implements Step {
             return;
         }
         NavigableMap<Key, Key> loaded = new TreeMap<>();
-        Item.objectsIn(held, later)
-                .filter(position -> Item.has(wanted, position))
+        Stream.concat(displaced.stream(), Item.objectsIn(held, later).filter(position -> Item.has(wanted, position)))
                 .forEach(position -> loaded.put(position.key(), ListOrder.elementIn(position.object())));
         for (Item.Place place : places) {
             Map.Entry<Key, Key> next = loaded.higherEntry(place.byPosition().key());

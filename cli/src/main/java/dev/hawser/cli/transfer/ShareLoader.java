@@ -17,12 +17,9 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.kernel.values.Reference;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -72,8 +69,7 @@ public final class ShareLoader {
     private final Spool spool;
     private final Conflicts conflicts;
     private final StepWriter steps;
-    private final List<List<ListedShare>> batches = new ArrayList<>();
-    private final Map<String, Integer> leasesByShare = new HashMap<>();
+    private final List<List<ListedShare>> batches;
 
     /** The job labels the transactions. */
     public ShareLoader(Hawser hawser, String job, Spool spool, OnConflict onConflict) {
@@ -81,12 +77,19 @@ public final class ShareLoader {
         this.spool = spool;
         conflicts = new Conflicts(onConflict);
         steps = new StepWriter(new BulkWriter(hawser, job), onConflict == OnConflict.OVERWRITE);
+        batches = batchesOf(spool);
+    }
+
+    /** Divides the shares into those that are open together. */
+    static List<List<ListedShare>> batchesOf(Spool spool) {
+        List<List<ListedShare>> batches = new ArrayList<>();
         List<ListedShare> shares = spool.shares();
         long[] sizes = shares.stream().mapToLong(spool::bytesOf).toArray();
         for (int from = 0, to; from < sizes.length; from = to) {
             to = BulkWriter.endOfBatch(sizes, from);
             batches.add(shares.subList(from, to));
         }
+        return batches;
     }
 
     /**
@@ -107,8 +110,7 @@ public final class ShareLoader {
             steps.thenClose(plan(batch, generations, redirect, steps::add));
         }
         steps.finish();
-        return new LeftOut(
-                leasesByShare.values().stream().mapToLong(count -> count).sum(), conflicts.anyKept());
+        return new LeftOut(conflicts.leasesLeftOut(), conflicts.anyKept());
     }
 
     /** Opens the shares, and gives the sink the steps that they need. */
@@ -132,9 +134,9 @@ public final class ShareLoader {
         var snapshot = (RawSnapshot) hawser.snapshot();
         Pages held = snapshot.reader(share).base().pages();
         LeasedKeys leased = LeasedKeys.in(all);
-        Pages wanted = Arrival.without(leased, all);
+        Pages wanted = LoadNote.removeAllFrom(Arrival.without(leased, all));
         if (conflicts.rule() == OnConflict.REFUSE_OTHER_KEYS) {
-            refuseOtherKeys(share, wanted, held);
+            refuseOtherKeys(share, wanted, LoadNote.removeAllFrom(held));
         }
         planLeases(share, leased, all, held, sink);
         for (Key key = wanted.firstIn(KeyRange.ORDINARY); key != null; ) {
@@ -161,19 +163,17 @@ public final class ShareLoader {
     }
 
     private void planLeases(String share, LeasedKeys leased, Pages all, Pages held, Consumer<Step> sink) {
-        int leftOut = 0;
         for (Key key : leased.keys()) {
             byte[] object = all.get(key);
             UnheldLease lease = object == null ? null : leased.leaseOf(new Change.Put(key, object));
             if (lease != null && held.get(key) == null) {
                 Consumer<Pages> keyTypeCheck = keyTypeCheck(share, CollectionKey.owning(key), all);
                 keyTypeCheck.accept(held);
-                sink.accept(new LeasedEntry(share, lease, keyTypeCheck));
-            } else if (lease != null && !Item.has(held, lease.entry())) {
-                leftOut++;
+                sink.accept(new LeasedEntry(share, lease, keyTypeCheck, conflicts));
+            } else if (lease != null) {
+                conflicts.meetLease(share, lease.entry(), held.get(key));
             }
         }
-        leasesByShare.put(share, leftOut);
     }
 
     /** A queue that is loaded gets other keys, and is compared as a whole. */
@@ -193,17 +193,11 @@ public final class ShareLoader {
     private void planEntries(String share, KeyRange range, Pages wanted, Pages held, Consumer<Step> sink) {
         Consumer<Pages> keyTypeCheck = keyTypeCheck(share, CollectionKey.owning(range.from()), wanted);
         keyTypeCheck.accept(held);
-        boolean hasLeases = held.firstIn(LeaseNote.KEYS) != null;
         List<Change.Put> puts = new ArrayList<>();
         long bytes = 0;
         for (PageCursor cursor = wanted.scan(range); cursor.next(); ) {
             var put = new Change.Put(cursor.key(), cursor.value());
-            // An equal value under a lease is not the same, as it goes when that ends.
-            Key note = hasLeases ? LeaseNote.keyFor(put.key()) : null;
-            boolean isLeased = note != null && held.get(note) != null && held.get(put.key()) != null;
-            if (isLeased
-                    ? conflicts.mayOverwrite(share, put.key())
-                    : conflicts.isToWrite(share, put, held.get(put.key()))) {
+            if (conflicts.isEntryToWrite(share, put, held::get)) {
                 puts.add(put);
                 bytes += Entries.bytesOf(put);
             }

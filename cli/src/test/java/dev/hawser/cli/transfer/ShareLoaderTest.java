@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hawser.Hawser;
+import dev.hawser.Lease;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
 import dev.hawser.Share;
@@ -27,6 +28,8 @@ import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.TypedJson;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -35,10 +38,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +53,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import picocli.CommandLine;
 
 /** Stops a load at each of its transactions, or writes just before each, and checks every collection. */
 class ShareLoaderTest {
@@ -66,6 +72,8 @@ class ShareLoaderTest {
 
     /** How many transactions the last load has begun. */
     private int transactions;
+
+    private List<String> told = List.of();
 
     ShareLoaderTest(@TempDir Path folder) {
         this.folder = folder;
@@ -95,9 +103,6 @@ class ShareLoaderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/an-append-keeps-an-import-from-finishing.md",
-            withExceptions = AssertionError.class)
     void aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile() {
         for (OnConflict onConflict : List.of(OnConflict.REFUSE, OnConflict.KEEP, OnConflict.OVERWRITE)) {
             Share share = newShare();
@@ -214,6 +219,116 @@ class ShareLoaderTest {
         return share;
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
+    void anEqualValueThatIsLeasedMeanwhileCountsAsAnother(OnConflict onConflict) {
+        Share share = newShare();
+        Lease<Integer> lease = hawser.lease(share.map("slots", Integer.class), "a", Duration.ofDays(1));
+        IntPredicate racing =
+                writingBefore(0, tx -> assertThat(lease.tryAcquire(tx, 1)).isTrue());
+
+        Throwable refusal = catchThrowable(() -> load(share, 3, onConflict, racing));
+
+        assertThat(String.valueOf(refusal).contains("something else at slots/a"))
+                .isEqualTo(onConflict == OnConflict.REFUSE);
+        assertThat(told.toString().contains("slots/a")).isEqualTo(onConflict == OnConflict.KEEP);
+        assertThat(lease.isHeld(latest(share))).isEqualTo(onConflict != OnConflict.OVERWRITE);
+    }
+
+    /** Once a list or a queue has been begun, applications add to it and take from it, before any transaction and between the runs. */
+    @Test
+    void loadsThatAreStoppedBesideApplicationsEndWithTheFileAndAllThatWasAdded() throws IOException {
+        for (int seed = 0; seed < 12; seed++) {
+            var random = new Random(seed * 7_919L);
+            OnConflict onConflict = List.of(OnConflict.REFUSE, OnConflict.KEEP, OnConflict.OVERWRITE)
+                    .get(seed % 3);
+            boolean isList = seed % 4 != 0;
+            Share share = newShare();
+            Supplier<List<Integer>> all = () -> isList ? listed(share) : queued(share);
+            var added = new AtomicInteger();
+            int pieces = 1 + random.nextInt(2);
+            assertThatThrownBy(() -> load(share, MANY, onConflict, number -> {
+                        if (!all.get().isEmpty()) {
+                            var item = new Item(MANY + added.getAndIncrement(), "");
+                            commit(
+                                    isList
+                                            ? tx -> plan(share).append(tx, "step " + item.n, item)
+                                            : tx -> jobs(share).append(tx, item));
+                        }
+                        return added.get() < pieces;
+                    }))
+                    .hasMessageContaining("killed");
+            boolean takesAll = random.nextInt(3) == 0;
+            for (int n : all.get()) {
+                if (n < MANY && (takesAll || random.nextInt(4) == 0)) {
+                    commit(isList ? tx -> plan(share).remove(tx, "step " + n) : jobs(share)::discard);
+                }
+            }
+
+            load(share, MANY, onConflict, number -> true);
+
+            assertThat(all.get())
+                    .as("seed %d", seed)
+                    .containsExactlyInAnyOrderElementsOf(upTo(MANY + pieces))
+                    .filteredOn(n -> n < MANY)
+                    .isEqualTo(upTo(MANY));
+            assertThatThrownBy(() -> load(share, MANY, OnConflict.REFUSE, number -> true), "it counts as finished")
+                    .isInstanceOf(ShareLoader.ConflictException.class);
+        }
+    }
+
+    @Test
+    void anotherFileDoesNotFinishAnInterruptedQueue() throws IOException {
+        Share share = newShare();
+        assertThatThrownBy(() -> load(
+                        share, MANY, OnConflict.REFUSE, number -> queued(share).isEmpty()))
+                .hasMessageContaining("killed");
+        commit(tx -> jobs(share).append(tx, new Item(-1, "")));
+
+        assertThatThrownBy(() -> load(share, MANY + 1, OnConflict.REFUSE, number -> true))
+                .isInstanceOf(ShareLoader.ConflictException.class);
+
+        load(share, 2, OnConflict.OVERWRITE, number -> true);
+        commit(tx -> jobs(share).append(tx, new Item(-1, "")));
+        assertThatThrownBy(() -> load(share, MANY, OnConflict.REFUSE, number -> true))
+                .isInstanceOf(ShareLoader.ConflictException.class);
+        assertThat(queued(share)).containsExactly(0, 1, -1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, MANY})
+    void aLoadThatWasOvertakenAddsNothing(int itemsOfTheOther) {
+        Share share = newShare();
+        var isOvertaken = new AtomicBoolean();
+
+        Throwable stop = catchThrowable(() -> load(share, MANY, OnConflict.REFUSE, number -> {
+            if (!queued(share).isEmpty() && !isOvertaken.getAndSet(true)) {
+                assertThatCode(() -> load(share, itemsOfTheOther, OnConflict.OVERWRITE, any -> true))
+                        .doesNotThrowAnyException();
+                loading.open(share.name()).close();
+            }
+            return true;
+        }));
+
+        assertWhole(share, itemsOfTheOther);
+        assertThat(stop == null).isEqualTo(itemsOfTheOther == MANY);
+    }
+
+    @Test
+    void anExportOfAnInterruptedLoadHasOnlyItsData() {
+        Share share = newShare();
+        assertThatThrownBy(() -> load(
+                        share, MANY, OnConflict.REFUSE, number -> queued(share).isEmpty()))
+                .hasMessageContaining("killed");
+        var lines = new StringWriter();
+
+        new CommandLine(new ExportCommand())
+                .setOut(new PrintWriter(lines))
+                .execute("-c", CLUSTER.addresses(), share.name());
+
+        assertThat(lines.toString()).hasLineCount(queued(share).size());
+    }
+
     @Test
     void aKeyOfAnotherTypeThatComesMeanwhileStopsTheLoad() {
         Share share = newShare();
@@ -323,8 +438,9 @@ class ShareLoaderTest {
         try (var scratch = new ScratchFile(folder)) {
             Spool spool = scratch.newSpool();
             new Staging(file, new JsonLines(file), spool).run();
-            new ShareLoader(client, "import", spool, onConflict)
-                    .load(new Generations(client, List.of(share.name())), null);
+            told = new ShareLoader(client, "import", spool, onConflict)
+                    .load(new Generations(client, List.of(share.name())), null)
+                    .sentences();
         } finally {
             sent.forEach(outcome -> outcome.handle((done, failure) -> true).join());
         }

@@ -1,0 +1,110 @@
+package dev.hawser.cli.transfer;
+
+import dev.hawser.Hawser;
+import dev.hawser.Share;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Tag;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The types that one field has in a map of the cluster, and in the rows of a table that go there. Each has the key of an example.
+ */
+record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map<CsvColumn.Type, Key> inTable) {
+    /** The members of a sealed type may each give a name another type. */
+    private record Field(@Nullable ByteBuffer member, String name) {}
+
+    /** Returns them for each of the fields and each map that has it both in the cluster and in the spool. */
+    static List<HeldTypes> find(List<String> fields, Spool spool, Hawser hawser, Generations generations) {
+        List<HeldTypes> found = new ArrayList<>();
+        for (List<ListedShare> batch : ShareLoader.batchesOf(spool)) {
+            List<ListedShare> existing = batch.stream()
+                    .filter(share -> generations.exists(share.name()))
+                    .toList();
+            if (!existing.isEmpty() && !fields.isEmpty()) {
+                List<Share> opened =
+                        hawser.open(existing.stream().map(ListedShare::name).toList());
+                for (ListedShare share : existing) {
+                    Pages held = ((RawSnapshot) hawser.snapshot())
+                            .reader(share.name())
+                            .base()
+                            .pages();
+                    found.addAll(compare(share.name(), fields, held, spool.read(share)));
+                }
+                opened.forEach(Share::close);
+            }
+        }
+        return found;
+    }
+
+    private static List<HeldTypes> compare(String share, List<String> fields, Pages held, Pages wanted) {
+        List<HeldTypes> found = new ArrayList<>();
+        for (Key key = wanted.firstIn(KeyRange.ORDINARY); key != null; ) {
+            KeyRange map = InOrder.rangeOf(CollectionKey.owning(key), key);
+            Map<Field, Map<CsvColumn.Type, Key>> inMap = typesIn(held, map, fields);
+            if (!inMap.isEmpty()) {
+                typesIn(wanted, map, fields).forEach((field, inTable) -> {
+                    if (inMap.containsKey(field)) {
+                        found.add(new HeldTypes(share, field.name, inMap.get(field), inTable));
+                    }
+                });
+            }
+            key = wanted.firstIn(new KeyRange(map.to(), Key.RESERVED));
+        }
+        return found;
+    }
+
+    private static Map<Field, Map<CsvColumn.Type, Key>> typesIn(Pages pages, KeyRange map, List<String> fields) {
+        Map<Field, Map<CsvColumn.Type, Key>> types = new LinkedHashMap<>();
+        InOrder.scan(pages, map, (key, object) -> {
+            Slice named = Fields.find(object, "$type");
+            ByteBuffer member = named == null ? null : ByteBuffer.wrap(named.array(), named.offset(), named.length());
+            for (String field : fields) {
+                Slice value = Fields.find(object, field);
+                if (value != null && !Tag.NULL.marks(value)) {
+                    types.computeIfAbsent(new Field(member, field), unused -> new EnumMap<>(CsvColumn.Type.class))
+                            .putIfAbsent(typeOf(value), key);
+                }
+            }
+        });
+        return types;
+    }
+
+    private static CsvColumn.Type typeOf(Slice value) {
+        return switch (Tag.of(value)) {
+            case STRING -> CsvColumn.Type.TEXT;
+            case INTEGER -> CsvColumn.Type.INTEGER;
+            case FLOAT -> CsvColumn.Type.NUMBER;
+            case DECIMAL -> CsvColumn.Type.DECIMAL;
+            case FALSE, TRUE -> CsvColumn.Type.BOOLEAN;
+            case INSTANT -> CsvColumn.Type.INSTANT;
+            case DURATION -> CsvColumn.Type.DURATION;
+            case UUID -> CsvColumn.Type.UUID;
+            default -> CsvColumn.Type.JSON;
+        };
+    }
+
+    /** Tells whether a column of the type brings no new mixture into the map. Integers alone do not tell floats from decimals. */
+    boolean allow(CsvColumn.Type type) {
+        boolean isWhole = inMap.containsKey(CsvColumn.Type.INTEGER)
+                && Stream.of(CsvColumn.Type.NUMBER, CsvColumn.Type.DECIMAL).noneMatch(inMap::containsKey);
+        return inMap.containsKey(type)
+                || (isWhole && (type == CsvColumn.Type.NUMBER || type == CsvColumn.Type.DECIMAL))
+                || (type == CsvColumn.Type.NUMBER && inMap.keySet().containsAll(inTable.keySet()));
+    }
+}
