@@ -4,7 +4,7 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the fixes to the operator's tools.
 
-**For users.** A CSV table with numbers in its header, or with only text around an early empty row, needs `--header` or `--key`.
+**For users.** A CSV table with numbers in its header, or with only text around an early empty row, needs `--header` or `--key` if it has no column `share` or `key` and no option names a column.
 
 **How it showed.** Four tables were refused: tonnes with three decimals, the header `Line,20,40,45`, text with an empty row after its second entry, and the prices `12.50` and `9.5`.
 
@@ -12,10 +12,12 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 **Fix.** Uneven prices become decimals. The tonnes stay text, as a German spreadsheet writes 24512 in the same way, and the command names the option that makes them numbers. An attempt to take a row after an early empty row for an entry, if its codes had the form of its neighbour's, [stored a header as an entry](a-header-with-a-digit-is-again-taken-for-a-row.md) and was undone.
 
+A header is also known by any name that the command looks for: `share`, `key`, or a column in `--share`, `--collection` or `--type`. An import with no option at all needs the column `share`, so both kinds of table now import in that way. Only in the first column does `share` prove nothing, as the title `Share,yard/A` has it there.
+
 **Cost.** Such tonnes, which 0.4.0 read as numbers, need `--decimal-mark` to become numbers.
 
-**Why no fix exists for the header.** `Line,20,40,45` above `North,120,310,8` differs from a table without a header, which begins with `East,20,40,45`, only in the meaning of one word. A reader that takes the first [drops an entry of the second](an-import-takes-a-header-for-a-row.md), and names its fields wrongly. So one of them must be refused, and a refusal stores nothing. The same holds for a table of nothing but words and codes with an early empty row, which is the same as one with a block of titles.
+**Why no fix exists for the rest.** What is left is a table of which the command is told only the share. `Line,20,40,45` above `North,120,310,8` differs from a table without a header, which begins with `East,20,40,45`, only in the meaning of one word. A reader that takes the first [drops an entry of the second](an-import-takes-a-header-for-a-row.md), and names its fields wrongly. So one of them must be refused, and a refusal stores nothing. The same holds for a table of nothing but words and codes with an early empty row, which is the same as one with a block of titles. Values further down prove nothing either, as a true header is just such a row of words above values.
 
-**Test.** Two tests in `CsvTest` have the prices and the tonnes. `CsvTest.aHeaderWithNumbersNeedsNoOption` and `anEarlyEmptyRowAmongTextNeedsNoOption` are expected to fail.
+**Test.** Two tests in `CsvTest` have the prices and the tonnes, and `aHeaderThatHasANameWhichTheCommandLooksForLeavesNoDoubt` failed before its fix. `CsvTest.aHeaderWithNumbersNeedsNoOption` and `anEarlyEmptyRowAmongTextNeedsNoOption` are expected to fail.
 
 **Review** of the argument, by a reader who did not write it. It holds: one file can be either table, so a reader that takes it stores one of them wrongly. Only a rule that the first row is always the header escapes it, and that rule was the earlier bug.

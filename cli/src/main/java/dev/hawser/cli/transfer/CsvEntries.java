@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Makes an entry of a map from each row of a table. The columns are the fields of a record, and an empty cell is a field that is absent. */
 final class CsvEntries implements EntrySource {
@@ -61,8 +62,9 @@ final class CsvEntries implements EntrySource {
                 ? options.key.stream().map(this::require).toList()
                 : List.of(find("key").orElse(columns.get(0)));
         if (options.key == null && find("key").isEmpty()) {
-            table.refuseDoubtfulHeader();
+            table.refuseDoubtfulTitles();
         }
+        table.refuseDoubtfulHeader(expectedNames(options));
         find("key").filter(key::contains).ifPresent(fields::remove);
         Objects.requireNonNullElse(options.types, Map.<String, String>of())
                 .forEach((name, type) -> require(name).setType(type));
@@ -75,6 +77,22 @@ final class CsvEntries implements EntrySource {
         // A key is a name, even if it has only digits.
         key.stream().filter(column -> !column.hasType()).forEach(column -> column.setType("text"));
         CsvColumn.decide(used, file, mark, table.isSeparatedByCommas());
+    }
+
+    /** Returns those of the header's names that the user has given, or that the command needs. */
+    private List<String> expectedNames(CsvOptions options) {
+        List<String> names = new ArrayList<>(Objects.requireNonNullElse(options.key, List.of("key")));
+        names.addAll(Objects.requireNonNullElse(options.types, Map.<String, String>of())
+                .keySet());
+        Stream.of(options.share, options.collection)
+                .filter(Objects::nonNull)
+                .flatMap(template -> PLACEHOLDER.matcher(template).results())
+                .forEach(found -> names.add(found.group(1)));
+        // The first column would be the key too, so there it is rather a title, as in "Share,yard/A".
+        if (options.share == null && !columns.get(0).name.equalsIgnoreCase("share")) {
+            names.add("share");
+        }
+        return names.stream().filter(name -> find(name).isPresent()).toList();
     }
 
     private void observe(List<CsvColumn> used) throws IOException {

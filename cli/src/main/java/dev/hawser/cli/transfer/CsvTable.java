@@ -173,33 +173,38 @@ final class CsvTable {
         return header;
     }
 
-    /** Throws if the header may be a title or an entry. A caller need not ask about one that has the names which it expects. */
-    void refuseDoubtfulHeader() {
-        if (isHeaderGiven) {
-            return;
-        } else if (!header.followsEmptyRow && titles.stream().anyMatch(title -> !isSeparatorLine(title))) {
-            // The titles could be the first rows of a table of one column.
+    /** Throws if the titles could be the first rows of a table of one column. */
+    void refuseDoubtfulTitles() {
+        if (!isHeaderGiven && !header.followsEmptyRow && titles.stream().anyMatch(title -> !isSeparatorLine(title))) {
             throw file.badLine(
                     header.line,
                     "it has more cells than the lines above. If it is the header, give --header %d. If not, put its text in quotation marks"
                             .formatted(header.line));
         }
+    }
+
+    /** Throws if the header may be a title or an entry. It has the expected names, so only another row with those can be the true one. */
+    void refuseDoubtfulHeader(List<String> expected) {
+        if (isHeaderGiven) {
+            return;
+        }
+        List<String> names = expected.stream().map(CsvTable::nameIn).toList();
         boolean isDoubleSpaced = firstRows.size() > 1 && firstRows.stream().allMatch(Row::followsEmptyRow);
         for (Row row : firstRows.stream()
-                .limit(MOST_WIDE_TITLES)
-                .takeWhile(row -> !row.hasValue())
+                .limit(names.isEmpty() ? MOST_WIDE_TITLES : SAMPLED_ROWS)
+                .takeWhile(row -> !names.isEmpty() || !row.hasValue())
                 .toList()) {
-            if (row.followsEmptyRow
-                    && !isDoubleSpaced
-                    && row.filled() >= header.filled()
-                    && !row.names().equals(header.names())) {
+            boolean fits = names.isEmpty()
+                    ? (!isDoubleSpaced && row.filled() >= header.filled())
+                    : (row.filled() > 1 && row.names().containsAll(names));
+            if (row.followsEmptyRow && fits && !row.names().equals(header.names())) {
                 throw file.badLine(
                         header.line,
                         "this may be the header, or a title above the header on line %d. Give --header %d or --header %1$d"
                                 .formatted(row.line, header.line));
             }
         }
-        if (header.hasValue()) {
+        if (names.isEmpty() && header.hasValue()) {
             throw file.badLine(
                     header.line,
                     "it has values where a header has names. Add a header, or give its line with --header");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
@@ -84,6 +85,33 @@ class CsvTest {
             """)
     void aTableThatLeavesNoDoubtNeedsNoOption(String name, String table, String expected) throws IOException {
         assertEntries(read(name, table, null), expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Line,share,20,40~a,s,120,310~b,s,95,280 |
+            Slot,share~a,s~,~b,s                    |
+            Line,Block,20~a,A,120~b,A,95            | --share yard/{block}
+            Slot,Due~a,1/9/2027~,~b,2/9/2027        | --share s --type Due=date:d/M/yyyy
+            """)
+    void aHeaderThatHasANameWhichTheCommandLooksForLeavesNoDoubt(String table, @Nullable String options)
+            throws IOException {
+        Files.writeString(path, table.replace('~', '\n'));
+        String[] arguments = options == null ? new String[0] : options.split(" ", -1);
+        var entries = new CsvEntries(
+                new TextFile(path, "t.csv", null), CommandLine.populateCommand(new CsvOptions(), arguments));
+
+        List<String> keys = new ArrayList<>();
+        entries.forEach(line -> keys.add(
+                CollectionKey.describe(Objects.requireNonNull(line.entry().get().key()))));
+        assertThat(keys).containsExactly("t/a", "t/b");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--key Vessel", "--type Vessel=text"})
+    void aTitleThatHasThatNameTooIsNotTakenForTheHeader(String option) {
+        assertThatThrownBy(() -> read("t.csv", "Vessel,All~,~Vessel,Berth~Ada,North", option))
+                .hasMessageContaining("--header 3");
     }
 
     @Test

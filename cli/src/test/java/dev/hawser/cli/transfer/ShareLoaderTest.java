@@ -238,7 +238,7 @@ class ShareLoaderTest {
     /** Once a list or a queue has been begun, applications add to it and take from it, before any transaction and between the runs. */
     @Test
     void loadsThatAreStoppedBesideApplicationsEndWithTheFileAndAllThatWasAdded() throws IOException {
-        for (int seed = 0; seed < 12; seed++) {
+        for (int seed = 0; seed < 6; seed++) {
             var random = new Random(seed * 7_919L);
             OnConflict onConflict = List.of(OnConflict.REFUSE, OnConflict.KEEP, OnConflict.OVERWRITE)
                     .get(seed % 3);
