@@ -203,7 +203,7 @@ test('a body that has followed a dead reference can use the new share of that na
 });
 
 // journal/bugs/steady-appends-starve-a-fetch-of-the-queue.md
-test.fails('steady appends do not starve a fetch whose last answer always comes late', async () => {
+test('steady appends do not starve a fetch whose last answer always comes late', async () => {
   const MOST_APPENDS = 20;
   const { owner, stranger, share, remote } = await twoOn('remote/growing');
   await owner.create('remote/resting');

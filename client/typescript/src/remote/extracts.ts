@@ -122,8 +122,9 @@ export interface Fetched {
 /** All that has been fetched as of one time. A run cannot wait, so it ends when it lacks something, and starts again once that has come. */
 export class Extracts {
   readonly #byShare = new Map<string, Fetched>();
-  readonly #needs: Need[] = [];
+  readonly #answered: [Need, Incoming<'fetched'>][] = [];
   #newest = 0;
+  #isWhollyRenewed = false;
 
   /** @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold */
   constructor(
@@ -143,18 +144,35 @@ export class Extracts {
 
   /** Tells whether none of the answers is stale. It rejects only in an outage. */
   async fetch(needs: readonly Need[], timeoutMs: number): Promise<boolean> {
-    const answers = await Promise.all(needs.map((need) => this.#ask(need, timeoutMs)));
+    return this.#takeAll(needs, await Promise.all(needs.map((need) => this.#ask(need, timeoutMs))));
+  }
+
+  #takeAll(needs: readonly Need[], answers: (Incoming<'fetched'> | Error)[]): boolean {
     const ends = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer.through]));
-    if (this.latest && this.#needs.length === 0 && ends.length > 0) this.time = Math.min(...ends);
+    if (this.latest && this.#answered.length === 0 && ends.length > 0) this.time = Math.min(...ends);
     this.#newest = Math.max(this.#newest, ...ends);
     return answers.map((answer, i) => this.#take(needs[i]!, answer)).every(Boolean);
   }
 
-  /** Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are. */
-  renew(timeoutMs: number): Promise<boolean> {
-    this.time = this.#newest;
+  /**
+   * Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are,
+   * unless the answers are too large for that. So every second try keeps the newest answers, in the hope that the others have not changed.
+   */
+  async renew(timeoutMs: number): Promise<boolean> {
+    const keeps = this.#isWhollyRenewed;
+    this.#isWhollyRenewed = !keeps;
+    const former = this.#answered.splice(0);
+    this.time = keeps ? former.reduce((newest, [, { since }]) => Math.max(newest, since), 0) : this.#newest;
     this.#byShare.clear();
-    return this.fetch(this.#needs.splice(0), timeoutMs);
+    const answers = former.map(async ([need, answer]) =>
+      keeps && this.#holds(answer) ? answer : this.#ask(need, timeoutMs),
+    );
+    const needs = former.map(([need]) => need);
+    return this.#takeAll(needs, await Promise.all(answers));
+  }
+
+  #holds({ since, through }: Incoming<'fetched'>): boolean {
+    return since <= this.time && this.time <= through;
   }
 
   #ask(need: Need, timeoutMs: number): Promise<Incoming<'fetched'> | Error> {
@@ -170,10 +188,10 @@ export class Extracts {
       fetched.setback = answer;
       return true;
     }
-    this.#needs.push(need);
+    this.#answered.push([need, answer]);
     fetched.place = answer;
     if (need.selection === NOTHING) return true;
-    const holds = answer.since <= this.time && this.time <= answer.through;
+    const holds = this.#holds(answer);
     if (holds) fetched.copy.add(answer.range, answer.objects, answer.sample);
     else fetched.setback = answer;
     return holds;
