@@ -208,6 +208,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             openings.onDownloaded();
             intake.onMainFrameEnd(end);
             shortcuts.onView();
+        } else if (message instanceof ToProcess.Forms forms) {
+            views.onForms(forms);
         } else if (message instanceof ToProcess.Groups groups) {
             views.onGroups(groups);
         } else if (message instanceof ToProcess.Moved moved) {

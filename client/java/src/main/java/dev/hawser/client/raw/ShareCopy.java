@@ -66,9 +66,16 @@ public final class ShareCopy implements ShareReader {
         return open.isAll() ? this : new ShareCopy(name, generation, objects, doubts, open, met);
     }
 
-    /** Returns those forms of its ranges of which the share has had a key, within them or not, since it was downloaded. */
+    /** Returns those forms of its ranges of which the share has a key, within them or not. Before version 10, no gateway says that the last has gone. */
     public Set<KeyForm> metForms() {
         return metForms;
+    }
+
+    /** Tells whether all its keys in the form's collection are strays, which only a key of that form elsewhere excuses. */
+    public boolean excusesStraysFrom(KeyForm form) {
+        return metForms.contains(form)
+                && objects.anyKeyIn(form.range()) != null
+                && ranges.within(form.range()).stream().allMatch(open -> objects.anyKeyIn(open) == null);
     }
 
     public KeyRanges ranges() {

@@ -81,6 +81,7 @@ public final class Intake {
     public boolean takesEntriesAhead() {
         return received() >= mainOnlyUntilView
                 && !isOpening.getAsBoolean()
+                && !views.formReports.areAwaited()
                 && !openShares().isEmpty();
     }
 
@@ -159,6 +160,9 @@ public final class Intake {
         invariant(end.view() >= mainView, "the view goes back from %d to %d", mainView, end.view());
         mainView = end.view();
         inMainFrame = false;
+        if (!isAhead()) {
+            views.stageReportedForms();
+        }
         views.onFrameEnd(isAhead() ? new ToProcess.FrameEnd(received(), end.probe()) : end);
         advance();
     }

@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import dev.hawser.kernel.wire.ToProcess;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.copy.ContentsEditor;
@@ -131,6 +132,15 @@ final class LiveShare {
             metForms = Stream.concat(metForms.stream(), news.stream()).collect(Collectors.toUnmodifiableSet());
         }
         return !news.isEmpty();
+    }
+
+    /** Takes the gateway's word for which forms are in use, and tells whether that is news. */
+    boolean meetFormsIn(ToProcess.Forms told) {
+        Set<KeyForm> before = metForms;
+        metForms = Stream.concat(before.stream(), told.inUse().stream())
+                .filter(form -> !told.unused().contains(form))
+                .collect(Collectors.toUnmodifiableSet());
+        return !metForms.equals(before);
     }
 
     /** Applies a section to the staged copy, and returns the time of its last entry, or 0. */

@@ -63,6 +63,7 @@ public final class Views {
     private final Doubts doubts = new Doubts();
     private final Downloads downloads;
     final Narrowings narrowings;
+    final FormReports formReports;
     private List<Integer> resumed = List.of();
 
     private final List<LiveShare> staging = new ArrayList<>();
@@ -101,6 +102,7 @@ public final class Views {
         this.listener = listener;
         downloads = new Downloads(loop);
         narrowings = new Narrowings(connection);
+        formReports = new FormReports(connection);
         freshAt = Moment.now(loop);
         latest = View.empty(loop);
     }
@@ -169,6 +171,7 @@ public final class Views {
     }
 
     void onSessionLost() {
+        formReports.onSessionLost();
         for (LiveShare share : staging) {
             share.dropStaged();
             if (share.standing == Standing.JOINING) {
@@ -194,6 +197,7 @@ public final class Views {
         } else if (section.kind() == Section.Kind.FRESH_COPY) {
             share.metForms = Set.of();
         }
+        formReports.onSection(share, sent);
         if (!share.meetFormsIn(sent)
                 && section.kind() == Section.Kind.ENTRIES
                 && section.data().length() == 0) {
@@ -211,6 +215,22 @@ public final class Views {
         } else {
             stagedCatchUp = true;
         }
+    }
+
+    public void onForms(ToProcess.Forms report) {
+        LiveShare share = byId.get(report.share());
+        if (share != null) {
+            formReports.onReport(share, report);
+        }
+    }
+
+    /** Hears that the frame under way is the main session's, and does not end behind the received view. */
+    void stageReportedForms() {
+        formReports.apply(share -> {
+            if (!share.isStaging()) {
+                staging.add(share);
+            }
+        });
     }
 
     /** Keeps what is staged of a share, and returns its name, or null if the frames are no longer followed for it. */
@@ -268,7 +288,8 @@ public final class Views {
         stagedEntries.forEach(trail::add);
         clearFrame();
         showThoseThatAreBack();
-        heldBack = doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty() || wouldLoseAll();
+        formReports.onFrame(end.probe());
+        heldBack = formReports.areAwaited() || doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty() || wouldLoseAll();
         if (heldBack) {
             holdBack();
         } else {
@@ -562,6 +583,7 @@ public final class Views {
         byId.remove(share.handle.id());
         forSections.remove(share.handle.id());
         byName.remove(share.name);
+        formReports.forget(share);
     }
 
     private void clearFrame() {

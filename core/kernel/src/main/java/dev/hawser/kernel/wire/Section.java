@@ -1,5 +1,8 @@
 package dev.hawser.kernel.wire;
 
+import java.util.function.BiConsumer;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -78,26 +81,45 @@ public record Section(int share, Kind kind, Slice data) {
             return Map.of();
         }
         Map<KeyForm, Key> found = new LinkedHashMap<>();
-        if (kind != Kind.ENTRIES) {
-            addSamples(data, ranges, isSought, found);
-        }
-        for (ByteReader in = data.reader(); kind == Kind.ENTRIES && in.hasMore(); ) {
-            LogEntry.readTime(in);
-            addSamples(in.readSlice(), ranges, isSought, found);
-        }
+        forEachChange(ranges, (form, change) -> {
+            if (!change.isDelete() && isSought.test(form) && !found.containsKey(form) && form.admits(change.key())) {
+                found.put(form, change.key());
+            }
+        });
         return found;
     }
 
-    private static void addSamples(
-            Slice changes, KeyRanges ranges, Predicate<KeyForm> isSought, Map<KeyForm, Key> found) {
+    /** Returns those of the ranges' forms whose collections lose a key here, or get one of another form outside the ranges. */
+    public Set<KeyForm> formsInQuestion(KeyRanges ranges) {
+        if (!ranges.hasForms()) {
+            return Set.of();
+        }
+        Set<KeyForm> found = new LinkedHashSet<>();
+        forEachChange(ranges, (form, change) -> {
+            if (change.isDelete() || (ranges.firstOutside(change.key()) != null && !form.admits(change.key()))) {
+                found.add(form);
+            }
+        });
+        return found;
+    }
+
+    /** Visits each change with each form that is expected of its collection. */
+    private void forEachChange(KeyRanges ranges, BiConsumer<KeyForm, ChangeCursor> visitor) {
+        if (kind != Kind.ENTRIES) {
+            forEachChange(data, ranges, visitor);
+        }
+        for (ByteReader in = data.reader(); kind == Kind.ENTRIES && in.hasMore(); ) {
+            LogEntry.readTime(in);
+            forEachChange(in.readSlice(), ranges, visitor);
+        }
+    }
+
+    private static void forEachChange(Slice changes, KeyRanges ranges, BiConsumer<KeyForm, ChangeCursor> visitor) {
         var change = new ChangeCursor();
         int end = changes.offset() + changes.length();
         for (int at = changes.offset(); at < end; at = change.end()) {
-            Key key = change.moveTo(changes.array(), at, end).key();
-            for (KeyForm form : ranges.formsFor(key)) {
-                if (!change.isDelete() && isSought.test(form) && !found.containsKey(form) && form.admits(key)) {
-                    found.put(form, key);
-                }
+            for (KeyForm form : ranges.formsFor(change.moveTo(changes.array(), at, end).key())) {
+                visitor.accept(form, change);
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.hawser.kernel.wire;
 
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -161,6 +162,16 @@ public sealed interface ToProcess extends Message {
         @Override
         public void write(ByteWriter out) {
             point.write(out.writeByte(42).writeVarint(keysLeft));
+        }
+    }
+
+    /** Says which forms of a narrowed share it has keys of, and which not. That holds from the end of this frame until the next such message. */
+    record Forms(int share, List<KeyForm> inUse, List<KeyForm> unused) implements ToProcess {
+        public static final int FIRST_VERSION = 10;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(230).writeVarint(share).writeList(inUse, KeyForm::write).writeList(unused, KeyForm::write);
         }
     }
 
@@ -546,6 +557,7 @@ public sealed interface ToProcess extends Message {
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
             case 27 -> new Fragment(in.readSlice());
+            case 230 -> new Forms(in.readInt(), in.readList(KeyForm::read), in.readList(KeyForm::read));
             case 42 -> new Progress(in.readVarint(), ResumePoint.read(in));
             case 60 -> new PacketPart(in.readBoolean(), in.readSlice());
             case 61 -> new OutOfTouch(in.readList(ByteReader::readString));

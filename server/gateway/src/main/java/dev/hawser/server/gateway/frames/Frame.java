@@ -248,6 +248,10 @@ final class Frame {
         if (section != null && piece instanceof NetChangePiece copy) {
             notePoint(copy, section);
         }
+        ToProcess.Forms forms = piece instanceof FormCheck check ? check.report() : null;
+        if (forms != null) {
+            outlet.send(forms);
+        }
         if (piece.isDone()) {
             pieces.remove();
             versions.remove();

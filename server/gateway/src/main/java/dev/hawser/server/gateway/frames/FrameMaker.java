@@ -1,5 +1,8 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.hub.ShareWindow;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.Counts;
@@ -21,6 +24,8 @@ final class FrameMaker {
     private final Probes probes;
     private final LongConsumer hurryTo;
     private boolean spellsOutDoubts;
+    private boolean reportsForms;
+    private @Nullable Function<String, RangeFilter> filterOf;
 
     /** The consumer is given a time that a frame should reach without waiting for the next beat. */
     FrameMaker(
@@ -46,6 +51,11 @@ final class FrameMaker {
 
     void suitClientOf(int newestVersion) {
         spellsOutDoubts = newestVersion < WideDoubts.UNDERSTOOD_SINCE;
+        reportsForms = newestVersion >= ToProcess.Forms.FIRST_VERSION;
+    }
+
+    void narrowBy(Function<String, RangeFilter> filters) {
+        filterOf = filters;
     }
 
     /** Returns the frame that follows the view, or null if none is due or can be made yet. */
@@ -82,7 +92,35 @@ final class FrameMaker {
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }
+        if (reportsForms && filterOf != null) {
+            addFormChecks(frame, capture, filterOf);
+        }
         return joined || hurried || isWorthSending(frame) ? frame : null;
+    }
+
+    /** A share that the frame does not change may have changed before it was narrowed, or in entries that the process had from elsewhere. */
+    private void addFormChecks(Frame frame, Capture capture, Function<String, RangeFilter> filters) {
+        for (OpenShare share : open.shares()) {
+            RangeFilter filter = filters.apply(share.entry().name());
+            ShareWindow window = filter.ranges.hasForms() ? windowOf(share, capture, frame.view()) : null;
+            if (window != null
+                    && (filter.checkedThrough < window.baseTime()
+                            || !window.tail().through(frame.view()).after(filter.checkedThrough).isEmpty())) {
+                frame.add(new FormCheck(share.id(), filter, window, frame.view()), window);
+            }
+        }
+    }
+
+    /** The hub has a thread of its own, and may have moved the base past the view since the capture. */
+    private static @Nullable ShareWindow windowOf(OpenShare share, Capture capture, long view) {
+        ShareWindow latest = share.tap().window();
+        return latest != null && latest.baseTime() <= view
+                ? latest
+                : capture.sourcesThrough(view).stream()
+                        .filter(source -> source.share() == share.id())
+                        .map(Capture.Source::window)
+                        .findAny()
+                        .orElse(null);
     }
 
     /**

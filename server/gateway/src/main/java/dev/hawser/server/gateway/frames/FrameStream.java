@@ -127,6 +127,7 @@ public final class FrameStream {
 
     /** Has each section from now on leave out all but the ranges that the function then gives for its share's name. */
     public void narrowBy(Function<String, RangeFilter> ranges) {
+        maker.narrowBy(ranges);
         writer.narrowBy(id -> {
             OpenShare share = held.get(id);
             return share == null ? RangeFilter.ALL : ranges.apply(share.entry().name());

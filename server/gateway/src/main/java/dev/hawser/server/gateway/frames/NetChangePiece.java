@@ -165,7 +165,7 @@ final class NetChangePiece implements Piece {
         return lower(hasDeletes ? deletes.key() : null, hasObjects ? objects.key() : null);
     }
 
-    private static @Nullable Key lower(@Nullable Key one, @Nullable Key other) {
+    static @Nullable Key lower(@Nullable Key one, @Nullable Key other) {
         return one == null || (other != null && other.compareTo(one) < 0) ? other : one;
     }
 

@@ -1,5 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.server.gateway.safety.Capture;
+import java.util.LinkedHashMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
@@ -19,6 +21,12 @@ public final class RangeFilter {
     public static final RangeFilter ALL = new RangeFilter(KeyRanges.ALL);
 
     final KeyRanges ranges;
+
+    /** What the last {@link FormCheck} has found, and the view for which it did. */
+    final Map<KeyForm, FormWitnesses> witnesses = new LinkedHashMap<>();
+
+    long checkedThrough = Capture.NO_COPY;
+
     private final KeyRanges withMargins;
     private final Set<KeyForm> unsent;
 
@@ -26,6 +34,7 @@ public final class RangeFilter {
         this.ranges = ranges;
         withMargins = ranges.withMargins();
         unsent = new LinkedHashSet<>(ranges.forms());
+        unsent.forEach(form -> witnesses.put(form, new FormWitnesses(form)));
     }
 
     /** The process forgets what it has met with its former copy. */

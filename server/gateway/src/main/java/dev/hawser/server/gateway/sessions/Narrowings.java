@@ -11,6 +11,9 @@ final class Narrowings {
     /** Each key of a collection is tried against all its forms. */
     private static final int MOST_FORMS_PER_COLLECTION = 4;
 
+    /** A filter keeps a few keys of each form. */
+    private static final int SHARE_EQUIVALENTS_PER_FORM = 14;
+
     private record Kept(RangeFilter filter, int shareEquivalents) {}
 
     private final Map<String, Kept> byName = new HashMap<>();
@@ -28,7 +31,7 @@ final class Narrowings {
         int needed = 2
                 + narrow.ranges().size()
                 + narrow.forms().stream()
-                        .mapToInt(form -> 1 + form.parts().size() / Byte.SIZE)
+                        .mapToInt(form -> SHARE_EQUIVALENTS_PER_FORM + form.parts().size() / Byte.SIZE)
                         .sum()
                 + (int) (bytes / RoomForShares.BYTES_PER_SHARE);
         KeyRanges ranges = KeyRanges.of(narrow.ranges()).withForms(narrow.forms());
