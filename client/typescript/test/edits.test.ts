@@ -1,6 +1,6 @@
 import { runInNewContext } from 'node:vm';
 import { ref } from '@vue/reactivity';
-import { describe, expect, test } from 'vitest';
+import { describe, expect, onTestFinished, test, vi } from 'vitest';
 import {
   Decimal,
   Duration,
@@ -15,6 +15,7 @@ import {
   type Transaction,
   Uuid,
 } from '../src/index.js';
+import { Delivery } from '../src/transaction/delivery.js';
 import { useCluster } from './support/cluster.js';
 import { LocalShare } from './support/local-share.js';
 
@@ -117,7 +118,7 @@ test('so does one that the leader computes', async () => {
 });
 
 // journal/bugs/a-racing-typescript-put-misses-the-first-entrys-type.md
-test.fails('so does a put under a new key, if that decimal is in the first entry', async () => {
+test('so does a put under a new key, if that decimal is in the first entry', async () => {
   await race('new-key', { kg: 1.5 }, { kg: new Decimal('1.50') }, (tx, boxes) =>
     shaped(boxes).put(tx, 'b', { kg: 0.25 }),
   );
@@ -125,6 +126,37 @@ test.fails('so does a put under a new key, if that decimal is in the first entry
   const reader = await cluster.connect();
   const boxes = (await reader.open('new-key')).map('boxes');
   expect(await reader.transact((tx) => boxes.get(tx, 'b'))).toEqual({ kg: new Decimal('0.25') });
+});
+
+test.for(['open', 'range', 'remote'])('so does an append, if a decimal has just filled its queue: %s', async (way) => {
+  const [[old, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
+  const name = `first-job-${way}`;
+  const jobs = (await other.create(name)).queue('jobs');
+  const share = await (way === 'remote' ? old.remote(name) : way === 'open' ? old.open(name) : old.open(name, { ranges: [{ collection: 'jobs' }] }));
+  await old.transact((tx) => share.queue('jobs').size(tx));
+  const send = Delivery.prototype.start;
+  const overtaken = vi.spyOn(Delivery.prototype, 'start').mockImplementationOnce(function (this: Delivery) {
+    proxy.hold('toGateway');
+    send.call(this);
+    void other.transact((tx) => jobs.append(tx, { loads: [{ kg: new Decimal('1.50') }] })).then(() => proxy.heal());
+  });
+  onTestFinished(() => overtaken.mockRestore());
+
+  const shaped = share.queue('jobs').withShape({ loads: [{ kg: 'number' }] });
+  await old.transact((tx) => shaped.append(tx, { loads: [{ kg: 0.25 }] }));
+
+  expect((await other.transact((tx) => jobs.values(tx)))[1]).toEqual({ loads: [{ kg: new Decimal('0.25') }] });
+});
+
+test('a first entry that is rewritten with the types that it had is no conflict', async () => {
+  const typed = (kg: string) => ({ kg: new Decimal(kg), parts: [{ at: new Instant(0, 0) }], tags: new Set(['a']) });
+  const edit: Edit = (tx, boxes) =>
+    boxes.withShape({ kg: 'any', parts: 'any', tags: 'any' }).put(tx, 'b', { kg: 'none', parts: [{ at: 'soon' }], tags: {} });
+  let runs = 0;
+
+  const { failure } = await race('same-types', typed('1.0'), typed('2.0'), (tx, boxes) => (runs++, edit(tx, boxes)));
+
+  expect([failure, runs]).toEqual([undefined, 1]);
 });
 
 test('an update names the object whose decimal is no bigint', async () => {

@@ -106,7 +106,7 @@ export abstract class SharedCollection extends Handle {
   protected putObject(tx: Transaction, key: Key, value: unknown): void {
     const [writer, site] = [this.writer(tx), this.#siteOf(tx, key)];
     const stored = tx.edits.remove(site, writer);
-    if (!stored) tx.edits.sample(site, writer, this.valueRange);
+    if (!stored) tx.edits.sample(site, writer, this.prefix, this.valueRange);
     const [encoded, built] = tx.edits.encode(site, value, 'put');
     const object = objectOf(encoded);
     const [first] = built;
@@ -139,7 +139,7 @@ export abstract class SharedCollection extends Handle {
 
   protected appendObject(tx: Transaction, value: unknown): void {
     const [writer, site] = [this.writer(tx), this.#siteOf(tx, this.prefix)];
-    tx.edits.sample(site, writer, this.valueRange);
+    tx.edits.sample(site, writer, this.prefix, this.valueRange);
     writer.write({
       kind: 'append',
       key: this.prefix,
@@ -199,7 +199,7 @@ export abstract class SharedCollection extends Handle {
     const [writer, site, names] = [this.writer(tx), this.#siteOf(tx, key), namesIn(set)];
     if (names.length === 0) return NO_BYTES;
     const stored = readFields(tx.edits.remove(site, writer, 'removed', names));
-    if (!names.every((name) => stored.has(name))) tx.edits.sample(site, writer, this.valueRange);
+    if (!names.every((name) => stored.has(name))) tx.edits.sample(site, writer, this.prefix, this.valueRange);
     const [encoded, built] = tx.edits.encode(site, set, 'patch');
     if (built.length > 0) writer.getUnlessWritten(key);
     if (writer.isUnseen(key)) tx.edits.removeBlindly(site, false, names);

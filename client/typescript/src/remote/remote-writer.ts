@@ -77,9 +77,8 @@ export class RemoteWriter extends ShareWriter {
     return this.isUnseen(key) && this.#isMissing(key) && !this.#glimpseOf(key);
   }
 
-  override sampleOf(range: KeyRange): Entry[] | undefined {
-    const found = scan(this.base.tree, range, 1);
-    return found.length > 0 || !this.#isMissing(range) ? found : undefined;
+  override hasAllOf(range: KeyRange): boolean {
+    return !this.#isMissing(range);
   }
 
   #isMissing(span: Span): boolean {

@@ -1,7 +1,6 @@
 import { MappingError } from '../errors.js';
 import { type Fields, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfBytes, keyOfText, type KeyRange, textOfKey } from '../kernel/keys.js';
-import { Reader } from '../kernel/reader.js';
 import { allOf } from '../kernel/selection.js';
 import type { Entry } from '../kernel/tree.js';
 import type { Need } from '../remote/extracts.js';
@@ -9,12 +8,12 @@ import type { Glimpses } from '../remote/glimpses.js';
 import { describeKey } from '../values/collection-keys.js';
 import { valueIn } from '../values/objects.js';
 import { type Layout, signaturesIn } from '../values/shape.js';
+import { contentsOf, JSON_FORMS, typesOf } from '../values/typed-parts.js';
 import {
   atElement,
   atField,
   atKey,
   encodeValue,
-  fieldsIn,
   hasParts,
   isStoredForm,
   KINDS,
@@ -25,6 +24,7 @@ import {
 } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import { entryOf, findLoss, type MetRecord, type WrittenRecord } from './lost-fields.js';
+import type { Guard, Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
 
 /** One use of a key. A write and the value that it replaces have the same one. */
@@ -38,11 +38,12 @@ export interface Site {
 /** How a run has met a stored value. A sample is another entry of a collection, which only shows the kinds of its fields. */
 type Meeting = 'read' | 'removed' | 'overwritten' | 'sample';
 
-/** What JSON makes of the values that it cannot hold. */
-const JSON_FORMS = new Map<number | undefined, number>([
-  ...[Tag.uuid, Tag.instant, Tag.duration, Tag.decimal].map((tag) => [tag, Tag.string] as const),
-  ...[Tag.bytes, Tag.set, Tag.map].map((tag) => [tag, Tag.record] as const),
-]);
+interface Sample {
+  readonly share: number;
+  readonly prefix: Key;
+  readonly range: KeyRange;
+  object: Uint8Array | undefined;
+}
 
 /**
  * The values that one run reads, removes and writes. A write never takes anything from what it replaces. Instead the run is checked as a
@@ -63,7 +64,7 @@ export class Edits {
   #setsFields = false;
   readonly #written: WrittenRecord[] = [];
   readonly #values: [Site, Uint8Array][] = [];
-  readonly #sampled = new Set<string>();
+  readonly #sampled = new Map<string, Sample>();
   readonly #blindRemovals: [Site, mayHoldRecords: boolean, fields: readonly Key[] | undefined][] = [];
   readonly #unseen: (Need & { meet(entry: Entry): void })[] = [];
 
@@ -100,15 +101,30 @@ export class Edits {
   }
 
   /** A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
-  sample(site: Site, writer: ShareWriter, values: KeyRange): void {
+  sample(site: Site, writer: ShareWriter, prefix: Key, values: KeyRange): void {
     const label = `${writer.base.id}/${values.from}`;
     if (this.#sampled.has(label)) return;
-    this.#sampled.add(label);
     const need = { share: writer.base.identity, selection: { ...values, limit: 1, backwards: false } };
-    const samples = writer.sampleOf(values) ?? this.glimpses?.of(need);
+    const inCopy = writer.sampleOf(values);
+    const samples = inCopy ?? this.glimpses?.of(need);
+    // The next run could not see what lies before the first entry of a partial copy.
+    const from = inCopy?.[0] && !writer.hasAllOf(values) ? inCopy[0].key : values.from;
+    const taken: Sample = { share: writer.base.id, prefix, range: { ...values, from }, object: samples?.[0]?.object };
+    this.#sampled.set(label, taken);
     for (const { key, object } of samples ?? []) this.meet({ ...site, key }, object, 'sample');
-    if (!samples)
-      this.#unseen.push({ ...need, meet: ({ key, object }) => this.#meetLate({ ...site, key }, object, 'sample') });
+    const meet = ({ key, object }: Entry) => {
+      taken.object = object;
+      this.#meetLate({ ...site, key }, object, 'sample');
+    };
+    if (!samples) this.#unseen.push({ ...need, meet });
+  }
+
+  /** Has the leader look for types that the samples have been given since the snapshot. */
+  withSampledTypes(part: Part): Part {
+    const declared = [...this.#sampled.values()]
+      .filter(({ share }) => share === part.share && part.writes.length > 0)
+      .map(({ prefix, range, object }): Guard => ({ kind: 'sampledTypes', key: prefix, range, types: typesOf(object) }));
+    return { ...part, guards: [...part.guards, ...declared] };
   }
 
   /** A run that had seen the replaced object might not have taken the sample, so nothing that comes late excuses a write. */
@@ -266,17 +282,6 @@ function walk(value: Uint8Array, at: Position, visit: (part: Uint8Array, at: Pos
 /** Names a part by its nearest field, and its steps into collections from there. A value that no field holds goes by its collection. */
 const fieldLabel = ({ collection }: Site, { name, path }: Position): string =>
   name === '' ? collection + path : path.slice(path.lastIndexOf(`/${name}`));
-
-/** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
-function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
-  try {
-    return KINDS[value[0]!] === 'collection'
-      ? [undefined, new Reader(value.subarray(1)).all((part) => part.bytes())]
-      : [fieldsIn(value)];
-  } catch {
-    return [];
-  }
-}
 
 /** Fields of one name have the same stored forms if their records have the same shape, or none. */
 const formLabel = ({ collection }: Site, { name, holder }: Position): string =>

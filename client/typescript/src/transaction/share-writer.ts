@@ -51,7 +51,11 @@ export class ShareWriter extends ShareReader {
   /** Returns the first object of a range that its copy has, without counting it as read. If only the cluster can tell, it returns nothing. */
   sampleOf(range: KeyRange): Entry[] | undefined {
     const found = scan(this.base.tree, range, 1);
-    return found.length > 0 || this.base.ranges.has(range) ? found : undefined;
+    return found.length > 0 || this.hasAllOf(range) ? found : undefined;
+  }
+
+  hasAllOf(range: KeyRange): boolean {
+    return this.base.ranges.has(range);
   }
 
   /** Returns the keys that it has read, unless they are many, or it has read a range. */

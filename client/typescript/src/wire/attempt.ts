@@ -1,5 +1,5 @@
 import { sha256 } from '@noble/hashes/sha2.js';
-import type { Key, Span } from '../kernel/keys.js';
+import type { Key, KeyRange, Span } from '../kernel/keys.js';
 import type { Reader } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
 import { type Write, writeWrite } from '../kernel/writes.js';
@@ -9,7 +9,11 @@ import { type TransactionId, writeId } from './id.js';
 export type Guard =
   | { kind: 'presence'; key: Key; present: boolean }
   | { kind: 'matches' | 'matchesExactly'; key: Key; fields: Uint8Array }
-  | { kind: 'between'; key: Key; min: bigint; max: bigint };
+  | { kind: 'between'; key: Key; min: bigint; max: bigint }
+  /** No object breaks it. It is a conflict if the range's first entry has gained a type beside these, which a write may have lost. */
+  | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array };
+
+export const FIRST_VERSION_WITH_SAMPLED_TYPES = 10;
 
 /** What an attempt did in one share. */
 export interface Part {
@@ -99,5 +103,7 @@ function writeGuard(out: Writer, guard: Guard): Writer {
       return out.byte(4).key(guard.key).bytes(guard.fields);
     case 'between':
       return out.byte(3).key(guard.key).signed(guard.min).signed(guard.max);
+    case 'sampledTypes':
+      return out.byte(231).key(guard.key).key(guard.range.from).key(guard.range.to).bytes(guard.types);
   }
 }

@@ -252,9 +252,6 @@ class KeyTypesTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
-            withExceptions = AssertionError.class)
     void norCanItThenBeRead() throws Exception {
         try (Hawser ranged = cluster.connect()) {
             Share part = openBeforeARefill(ranged);

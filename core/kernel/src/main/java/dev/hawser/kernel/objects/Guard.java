@@ -1,5 +1,6 @@
 package dev.hawser.kernel.objects;
 
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -18,6 +19,7 @@ public sealed interface Guard {
     int MATCHES_STRICTLY = 4;
     int KEYS_OF_FORM = 173;
     int FLOAT_FIELD = 174;
+    int SAMPLED_TYPES = 231;
 
     Key key();
 
@@ -131,6 +133,25 @@ public sealed interface Guard {
         }
     }
 
+    /**
+     * The program has no types of its own, and has taken those of the first entry in the range. It may be sent from version 10 on.
+     *
+     * @param types those fields of that entry which lead to values that JSON cannot hold, with only the tags of such values
+     */
+    record SampledTypes(Key key, KeyRange range, byte[] types) implements Declaration {
+        @Override
+        public int payloadBytes() {
+            return key.length() + range.from().length() + range.to().length() + types.length;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(SAMPLED_TYPES));
+            range.write(out);
+            out.writeBytes(types);
+        }
+    }
+
     static Guard read(ByteReader in) {
         return read(in.readByte(), in);
     }
@@ -143,6 +164,7 @@ public sealed interface Guard {
             case BETWEEN -> new Between(key, in.readSigned(), in.readSigned());
             case KEYS_OF_FORM -> new KeysOfForm(KeyForm.read(key, in));
             case FLOAT_FIELD -> new FloatField(key, in.readString());
+            case SAMPLED_TYPES -> new SampledTypes(key, KeyRange.read(in), in.readBytes());
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }

@@ -1,5 +1,6 @@
 package dev.hawser.kernel.values;
 
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
@@ -20,13 +21,21 @@ public final class LostTypes {
 
     /** Tells whether the fields have such a value in a place where the object has none. */
     public static boolean mayBeIn(byte[] fields, byte[] object) {
+        return mayBeIn(List.of(fields), object, Fields.NONE);
+    }
+
+    /** Tells the same of any of several writes, but passes over the types that their writer has seen in the same places. */
+    public static boolean mayBeIn(List<byte[]> writes, byte[] object, byte[] seen) {
         try {
             return mayHaveTypedValue(object)
-                    && mayBeIn(
-                            List.of(Slice.of(Tag.RECORD.with(fields))), List.of(Slice.of(Tag.RECORD.with(object))), 0);
+                    && mayBeIn(asRecords(writes), asRecords(List.of(object)), asRecords(List.of(seen)), 0);
         } catch (MalformedException unreadable) {
             return false;
         }
+    }
+
+    private static List<Slice> asRecords(List<byte[]> objects) {
+        return objects.stream().map(fields -> Slice.of(Tag.RECORD.with(fields))).toList();
     }
 
     /** Most objects have only numbers and texts, and need not be taken apart. */
@@ -42,30 +51,31 @@ public final class LostTypes {
     }
 
     /** Takes the values of one place. All elements of a collection have the same place. */
-    private static boolean mayBeIn(List<Slice> written, List<Slice> stored, int depth) {
+    private static boolean mayBeIn(List<Slice> written, List<Slice> stored, List<Slice> seen, int depth) {
         if (written.isEmpty() || stored.isEmpty() || depth > MAX_DEPTH) {
             return false;
         }
-        if (replaces(written, Tag.FLOAT, stored, Tag.DECIMAL)
-                || replaces(written, Tag.STRING, stored, Tag.DECIMAL, Tag.UUID, Tag.INSTANT, Tag.DURATION)
-                || replaces(written, Tag.RECORD, stored, Tag.BYTES, Tag.SET, Tag.MAP)) {
+        if (replaces(written, Tag.FLOAT, stored, seen, Tag.DECIMAL)
+                || replaces(written, Tag.STRING, stored, seen, Tag.DECIMAL, Tag.UUID, Tag.INSTANT, Tag.DURATION)
+                || replaces(written, Tag.RECORD, stored, seen, Tag.BYTES, Tag.SET, Tag.MAP)) {
             return true;
         }
         List<Slice> elements = elementsOf(written);
-        if (!elements.isEmpty() && mayBeIn(elements, elementsOf(stored), depth + 1)) {
+        if (!elements.isEmpty() && mayBeIn(elements, elementsOf(stored), elementsOf(seen), depth + 1)) {
             return true;
         }
         NavigableMap<byte[], List<Slice>> storedFields = fieldsOf(stored);
+        NavigableMap<byte[], List<Slice>> seenFields = fieldsOf(seen);
         for (Map.Entry<byte[], List<Slice>> field : fieldsOf(written).entrySet()) {
-            if (mayBeIn(field.getValue(), storedFields.getOrDefault(field.getKey(), List.of()), depth + 1)) {
+            if (mayBeIn(field.getValue(), storedFields.getOrDefault(field.getKey(), List.of()), seenFields.getOrDefault(field.getKey(), List.of()), depth + 1)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean replaces(List<Slice> written, Tag plain, List<Slice> stored, Tag... typed) {
-        return has(written, plain) && !has(stored, plain) && Stream.of(typed).anyMatch(tag -> has(stored, tag));
+    private static boolean replaces(List<Slice> written, Tag plain, List<Slice> stored, List<Slice> seen, Tag... typed) {
+        return has(written, plain) && !has(stored, plain) && Stream.of(typed).anyMatch(tag -> has(stored, tag) && !has(seen, tag));
     }
 
     private static boolean has(List<Slice> values, Tag tag) {

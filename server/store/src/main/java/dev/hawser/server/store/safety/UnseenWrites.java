@@ -1,5 +1,7 @@
 package dev.hawser.server.store.safety;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -23,7 +25,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client checks a blind write against its snapshot: that its type of key is its map's, and that it loses no digits or types of what it replaces. This
+ * A client checks a blind write against its snapshot: that its type of key is its map's, and that it loses no digits or types of what it replaces or has sampled. This
  * finds the later writes that such a check could not see. The attempt then loses as in any conflict, and its next run sees them. It lives and
  * dies with a term.
  *
@@ -89,6 +91,8 @@ final class UnseenWrites {
     Obstacle obstacleTo(Attempt attempt) {
         for (Part part : attempt.parts()) {
             Map<Key, Set<String>> floats = new HashMap<>();
+            Set<Key> sampled = new HashSet<>();
+            Map<Key, List<byte[]>> carried = Map.of();
             for (Guard guard : part.guards()) {
                 if (guard instanceof Guard.FloatField field) {
                     floats.computeIfAbsent(field.key(), any -> new HashSet<>()).add(field.name());
@@ -96,6 +100,12 @@ final class UnseenWrites {
                     Obstacle obstacle = otherFormIn(part.share(), keys.form(), attempt.snapshot());
                     if (obstacle != null) {
                         return obstacle;
+                    }
+                } else if (guard instanceof Guard.SampledTypes sample && sampled.add(sample.key())) {
+                    carried = sampled.size() == 1 ? carriedByCollection(part) : carried;
+                    Key first = retypedFirst(part.share(), sample, carried.getOrDefault(sample.key(), List.of()), attempt.snapshot());
+                    if (first != null) {
+                        return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), first);
                     }
                 }
             }
@@ -124,6 +134,28 @@ final class UnseenWrites {
             }
         }
         return null;
+    }
+
+    private static Map<Key, List<byte[]>> carriedByCollection(Part part) {
+        Map<Key, List<byte[]>> carried = new HashMap<>();
+        for (Write write : part.writes()) {
+            CollectionKey collection = CollectionKey.owning(write.key());
+            if (collection != null) {
+                carried.computeIfAbsent(collection.prefix(), any -> new ArrayList<>()).add(write.carriedFields());
+            }
+        }
+        return carried;
+    }
+
+    /** Returns the first key of the sampled range, if since the snapshot it has been given a type that one of the writes may have lost. */
+    private @Nullable Key retypedFirst(int share, Guard.SampledTypes sample, List<byte[]> writes, long snapshot) {
+        Key first = writes.isEmpty() ? null : decided.share(share).objects().firstIn(sample.range());
+        byte[] object = first == null
+                        || !KeyRange.withPrefix(sample.key()).contains(first)
+                        || decided.writtenAfter(share, first, snapshot) == null
+                ? null
+                : decided.share(share).objectAt(first);
+        return object != null && LostTypes.mayBeIn(writes, object, sample.types()) ? first : null;
     }
 
     private static Set<String> floatsAt(Key key, Map<Key, Set<String>> byPrefix) {

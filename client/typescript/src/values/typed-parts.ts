@@ -1,0 +1,47 @@
+import { type Fields, writeFields } from '../kernel/fields.js';
+import { keyOfBytes } from '../kernel/keys.js';
+import { Reader } from '../kernel/reader.js';
+import { Writer } from '../kernel/writer.js';
+import { PLAIN_FIELD, valueIn } from './objects.js';
+import { fieldsIn, hasParts, KINDS, Tag } from './values.js';
+
+/** What JSON makes of the values that it cannot hold. */
+export const JSON_FORMS = new Map<number | undefined, number>([
+  ...[Tag.uuid, Tag.instant, Tag.duration, Tag.decimal].map((tag) => [tag, Tag.string] as const),
+  ...[Tag.bytes, Tag.set, Tag.map].map((tag) => [tag, Tag.record] as const),
+]);
+
+/** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
+export function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
+  try {
+    return KINDS[value[0]!] === 'collection'
+      ? [undefined, new Reader(value.subarray(1)).all((part) => part.bytes())]
+      : [fieldsIn(value)];
+  } catch {
+    return [];
+  }
+}
+
+/** Returns those fields of an object that lead to values which JSON cannot hold, with only the tags of such values. */
+export function typesOf(object: Uint8Array | undefined): Uint8Array {
+  if (!object) return new Uint8Array();
+  const value = valueIn(object);
+  return typedFields(contentsOf(value)[0] ?? new Map([[PLAIN_FIELD, value]]));
+}
+
+function typedFields(fields: Fields): Uint8Array {
+  const parts = Array.from(fields, ([name, value]) => [name, typedPart(value)] as const);
+  return writeFields(new Map(parts.filter(([, part]) => part.length > 0)));
+}
+
+/** Returns no bytes if there is none. */
+function typedPart(value: Uint8Array): Uint8Array {
+  if (!hasParts(value)) return value.subarray(0, JSON_FORMS.has(value[0]) ? 1 : 0);
+  const [fields, elements = []] = contentsOf(value);
+  const out = new Writer().raw(value.subarray(0, 1));
+  if (fields) out.raw(typedFields(fields));
+  const distinct = new Map(elements.map(typedPart).map((part) => [keyOfBytes(part), part]));
+  for (const part of distinct.values()) if (part.length > 0) out.bytes(part);
+  const part = out.finish();
+  return part.length > 1 || JSON_FORMS.has(value[0]) ? part : new Uint8Array();
+}
