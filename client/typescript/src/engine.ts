@@ -85,12 +85,13 @@ export class Engine implements ConnectionListener, ShortcutListener {
     return { view: this.views.receivedTime, shares: this.#resumedShares };
   }
 
-  areAllSharesCurrent(): boolean {
-    return this.#intake.takesEntriesAhead;
+  canHandOver(): boolean {
+    return this.#intake.mayGetAhead;
   }
 
   onSuccessor(view: number, shares: number[]): void {
     this.#resumedShares = shares;
+    this.views.downloads.returnToOffer();
     this.#intake.onSuccessor(view);
   }
 

@@ -71,3 +71,21 @@ describe('a denied guard for 0, while the view stands still', () => {
     expect(onEnd).toHaveBeenCalledWith(failed);
   });
 });
+
+// journal/bugs/a-repeated-no-names-no-key.md
+test.for([
+  [1, { share: 'yard', key: 'slots/a' }],
+  [3, undefined],
+] as const)('after %i denials without a key, a call is aborted with %o', async ([keyless, conflict]) => {
+  const OUT_OF_BOUNDS = 14;
+  const { gateway, hawser, shares } = await ScriptedGateway.start();
+  const body = vi.fn((tx: Transaction) => shares[0]!.counter('free').add(tx, 1));
+  const outcome = hawser.tryTransact(body);
+  await pass(0);
+  const { id } = body.mock.calls[0]![0];
+
+  for (let attempt = 1; attempt <= keyless; attempt++) await gateway.denyKey(id, '', 7, OUT_OF_BOUNDS, attempt, 0);
+  await gateway.deny(id, 'a', 7, OUT_OF_BOUNDS, keyless + 1);
+
+  expect(await outcome).toMatchObject({ reason: 'outOfBounds', conflict });
+});

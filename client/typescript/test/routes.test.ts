@@ -72,7 +72,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
     resumePoints: () => [],
     awaitsUrgentAnswer: () => calls.areUrgent,
     onMovingAsAsked() {},
-    areAllSharesCurrent: () => calls.haveCurrentShares,
+    canHandOver: () => calls.haveCurrentShares,
     onSuccessor() {},
     onSessionLost() {},
     onNewLeader() {},

@@ -566,3 +566,20 @@ describe('two sessions and two histories', () => {
     expect(time()).toBe(120);
   });
 });
+
+// journal/bugs/a-move-throws-an-answer-away.md
+test('a process that is opening a share keeps its session until the next has begun, and asks there again', async () => {
+  const { hawser, gateway, successor } = await hotYard({}, { addresses: 'gateway:1,successor:1' });
+  const opening = hawser.open('gate');
+  await pass(0);
+  const accept = successor.accept.bind(successor);
+  const wasLinked: boolean[] = [];
+  successor.accept = () => (wasLinked.push(gateway.isLinked), accept());
+
+  await gateway.say(wire.closing());
+  await pass(100);
+  await successor.say(wire.opened(successor.take('open').request, [3]), end(101, successor.lastProbe));
+
+  expect(wasLinked).toEqual([true, true]);
+  expect((await opening).name).toBe('gate');
+});

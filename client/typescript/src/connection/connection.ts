@@ -33,8 +33,8 @@ export interface ConnectionListener {
   holdings(): { view: number; shares: number[] };
   /** Says the same, so that a gateway gets ready for it. This changes nothing in the process. */
   heldShares(): { view: number; shares: number[] };
-  /** Tells whether no share is joining, so that a session which begins beside the present one could take over. */
-  areAllSharesCurrent(): boolean;
+  /** Tells whether a session which begins beside the present one could take over. It is asked again for shares that are joining. */
+  canHandOver(): boolean;
   /** Such a session has become the main one, and its welcome follows. Its frames start at this view. */
   onSuccessor(view: number, shares: number[]): void;
   /** Says, in at most so many bytes, where the downloads stand that could not be finished. */
@@ -299,22 +299,14 @@ export class Connection {
 
   #succession(): Succession | undefined {
     const { view, shares } = this.listener.heldShares();
-    if (!this.listener.areAllSharesCurrent() || shares.length > MAX_NAMED_SHARES) return undefined;
+    if (!this.listener.canHandOver() || shares.length > MAX_NAMED_SHARES) return undefined;
     const [token, bookmarks, madeAt] = [this.tokens.current, this.bookmarks.all, new Moment()];
     return {
-      hello: encode({
-        kind: 'hello',
-        newestVersion: NEWEST_VERSION,
-        cluster: this.#cluster,
-        token,
-        view,
-        shares,
-        bookmarks,
-      }),
+      hello: this.#helloFor({ view, shares }),
       complete: (successor, welcome) => {
-        const isUnchanged =
-          this.listener.areAllSharesCurrent() && String(this.listener.heldShares().shares) === String(shares);
-        if (!isUnchanged || welcome.cluster !== this.#cluster) return false;
+        const namesAll = this.listener.heldShares().shares.every((share) => shares.includes(share));
+        if (!namesAll || !this.listener.canHandOver() || welcome.cluster !== this.#cluster) return false;
+        this.listener.onMovingAsAsked();
         this.#retireSession();
         this.#addresses.turnTo(successor.url);
         this.#addresses.next();
@@ -364,12 +356,16 @@ export class Connection {
   #hello(): Uint8Array {
     this.#helloSentAt = new Moment();
     this.#sessionToken = this.tokens.current;
+    return this.#helloFor(this.listener.holdings());
+  }
+
+  #helloFor(holdings: { view: number; shares: number[] }): Uint8Array {
     const hello = {
       kind: 'hello' as const,
       newestVersion: NEWEST_VERSION,
       cluster: this.#cluster,
-      token: this.#sessionToken,
-      ...this.listener.holdings(),
+      token: this.tokens.current,
+      ...holdings,
     };
     const resumePoints = this.listener.resumePoints(HELLO_BYTES - encode(hello).length);
     return encode({ ...hello, bookmarks: this.bookmarks.all, resumePoints });

@@ -17,6 +17,8 @@ const FREE_REFERRALS = 3;
 const MOST_PULSES_AFTER_NOTICE = 4;
 /** So many ids leave a hello room for any usual token. */
 export const MAX_NAMED_SHARES = 2048;
+/** A share that joins meanwhile spoils a successor's hello. After so many, the process moves with a break. */
+const MOST_SUCCESSORS = 3;
 
 const REASONS = {
   silence: 'it does not answer, and another does',
@@ -37,7 +39,7 @@ const drawTicks = (leastTicks: number) => Math.floor((1 + Math.random()) * least
 /** A move without a break: an ordinary session begins beside the present one, and takes over with its welcome. */
 export interface Succession {
   readonly hello: Uint8Array;
-  /** Makes the session the main one, or returns false if the process no longer has the shares of the hello. */
+  /** Makes the session the main one, or returns false if the process has other shares than the hello. */
   complete(successor: Session, welcome: Incoming<'welcome'>): boolean;
 }
 
@@ -69,6 +71,7 @@ interface Search {
   roundTripMs: number;
   betterPulses: number;
   pulsesLetPass: number;
+  successorsWelcomed: number;
   leavingUntilTicks: number;
   /** Whether the candidate is told only of the shares that are out of reach. A gateway that reaches none of them declines. */
   onlyAsks: boolean;
@@ -235,7 +238,7 @@ export class RouteChooser {
     this.#end(reason);
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
-    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0, leavingUntilTicks: 0 };
+    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0, successorsWelcomed: 0, leavingUntilTicks: 0 };
     const search = {
       reason,
       unasked,
@@ -352,10 +355,14 @@ export class RouteChooser {
 
   #succeed(search: Search, succession: Succession, candidate: Session, welcome: Incoming<'welcome'>): void {
     search.candidates.delete(candidate);
-    this.#noteMove(search);
+    if (search.successorsWelcomed++ === 0) this.#noteMove(search);
+    else this.traveller.expectRoundTrip(search.roundTripMs);
     if (succession.complete(candidate, welcome)) return;
     candidate.close();
-    this.traveller.switchTo(candidate.url, REASONS[search.reason], true);
+    const newer = search.successorsWelcomed < MOST_SUCCESSORS ? this.traveller.succession() : undefined;
+    if (!newer) return this.traveller.switchTo(candidate.url, REASONS[search.reason], true);
+    search.unasked.unshift(candidate.url);
+    this.#drop(search, candidate, newer);
   }
 
   #switchTo(search: Search, candidate: Session): void {

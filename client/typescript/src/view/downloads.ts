@@ -17,6 +17,7 @@ export class Downloads {
     number,
     { point: ResumePoint; ranges: KeyRanges; tree: Tree; keptAt: Moment; reports: number }
   >();
+  #offered = new Map(this.#byShare);
 
   keep(point: ResumePoint, ranges: KeyRanges, tree: Tree): void {
     const reports = (this.#byShare.get(point.share)?.reports ?? 0) + 1;
@@ -25,11 +26,18 @@ export class Downloads {
 
   /** Returns as many points as fit in so many bytes. Those that were reported most often come first, as they are of the largest downloads. */
   points(roomBytes: number): ResumePoint[] {
+    this.#offered = new Map(this.#byShare);
     const measured = new Writer();
     return [...this.#byShare.values()]
       .sort((one, other) => other.reports - one.reports)
       .map(({ point }) => point)
       .filter((point) => writeResumePoint(measured, point).size <= roomBytes);
+  }
+
+  /** A session that has begun beside another goes on from the points of its hello, and would not remove what has come since. */
+  returnToOffer(): void {
+    this.#byShare.clear();
+    for (const [share, kept] of this.#offered) this.#byShare.set(share, kept);
   }
 
   /** If it has been given up since the hello, or is of other ranges, the session ends, and the next one starts the download afresh. */
@@ -42,6 +50,7 @@ export class Downloads {
 
   forget(share: number): void {
     this.#byShare.delete(share);
+    this.#offered.delete(share);
   }
 
   forgetOld(): void {

@@ -50,7 +50,12 @@ export class Intake {
 
   /** Whether entries from elsewhere could move the view now. A share must not join below the view, so an open holds it still. */
   get takesEntriesAhead(): boolean {
-    return this.received >= this.#mainOnlyUntilView && !this.isOpening() && !this.#isJoining;
+    return this.mayGetAhead && !this.isOpening() && !this.#isJoining;
+  }
+
+  /** Whether a main session is likely to send only entries, which can be trimmed. */
+  get mayGetAhead(): boolean {
+    return this.received >= this.#mainOnlyUntilView;
   }
 
   /** Tells the main session of the received view, if that has got ahead of it. */

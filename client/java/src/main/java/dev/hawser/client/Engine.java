@@ -166,6 +166,11 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
+    public boolean canHandOverTo(ToGateway.Hello successors) {
+        return intake.canHandOverTo(successors);
+    }
+
+    @Override
     public void onSuccessor(ToGateway.Hello hello) {
         intake.onSuccessor(hello);
     }

@@ -216,16 +216,15 @@ public final class Connection {
         return settings.operator() ? null : listener.helloOfSuccessor(cluster, tokens.current());
     }
 
-    /** Makes a session that has just been welcomed the main one, or returns false if the process no longer has the shares of its hello. */
+    /** Makes a session that has just been welcomed the main one, or returns false if the process has other shares than its hello. */
     boolean moveTo(Session successor, ToProcess.Welcome welcome, String reason) {
         Session left = session;
-        ToGateway.Hello hello = helloOfSuccessor();
         if (left == null
                 || welcome.cluster() != cluster
-                || hello == null
-                || !hello.shares().equals(successor.hello().shares())) {
+                || !listener.canHandOverTo(successor.hello())) {
             return false;
         }
+        listener.onMovingAsAsked();
         failures.onLost(left, leaving(left, reason), loop.nowMicros());
         closeFormer();
         former = left;
@@ -639,8 +638,10 @@ public final class Connection {
         /** Says what the process holds, so that a gateway gets ready for it. This changes nothing in the process. */
         ToGateway.Hello helloAhead(long cluster, String token);
 
-        /** Says the same for a session that begins beside the present one, or returns null unless all shares are current. */
+        /** Says the same for a session that begins beside the present one, or returns null while some share has to rejoin. */
         ToGateway.@Nullable Hello helloOfSuccessor(long cluster, String token);
+
+        boolean canHandOverTo(ToGateway.Hello successors);
 
         /** Such a session has become the main one, and its welcome follows. Its frames start at the view of this hello. */
         void onSuccessor(ToGateway.Hello hello);

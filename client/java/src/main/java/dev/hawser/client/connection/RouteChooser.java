@@ -23,6 +23,9 @@ final class RouteChooser {
     /** A gateway's stop must not be held up, so only so many of a candidate's pulses are let pass for an answer. */
     private static final int MOST_PULSES_AFTER_NOTICE = 4;
 
+    /** A share that joins meanwhile spoils a successor's hello. After so many, the process moves with a break. */
+    private static final int MOST_SUCCESSORS = 3;
+
     /** Why another gateway is looked for. */
     private enum Reason {
         /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
@@ -317,6 +320,7 @@ final class RouteChooser {
         private long roundTripMicros;
         private int betterPulses;
         private int pulsesLetPass;
+        private int successorsWelcomed;
         private int leavingUntilTicks;
 
         /** Whether the candidate was told only of the shares that are out of reach. A gateway that reaches none of them declines. */
@@ -390,12 +394,7 @@ final class RouteChooser {
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
             } else if (message instanceof ToProcess.Welcome welcome && isSuccessor) {
-                candidates.remove(candidate);
-                noteMove();
-                if (!connection.moveTo(candidate, welcome, reason.text)) {
-                    candidate.close();
-                    connection.moveAsAsked(candidate.address(), reason.text);
-                }
+                onSuccessorWelcomed(candidate, welcome);
             } else if (message instanceof ToProcess.Welcome) {
                 if (reason == Reason.SILENCE
                         || reason == Reason.NO_WELCOME
@@ -418,6 +417,25 @@ final class RouteChooser {
                 } else if (!waitsForAnswer()) {
                     switchTo(candidate);
                 }
+            }
+        }
+
+        private void onSuccessorWelcomed(Session successor, ToProcess.Welcome welcome) {
+            candidates.remove(successor);
+            if (++successorsWelcomed == 1) {
+                noteMove();
+            } else {
+                connection.probes().expectRoundTrip(roundTripMicros);
+            }
+            if (connection.moveTo(successor, welcome, reason.text)) {
+                return;
+            }
+            successor.close();
+            ToGateway.Hello newer = successorsWelcomed < MOST_SUCCESSORS ? connection.helloOfSuccessor() : null;
+            if (newer != null) {
+                dialAhead(successor.address(), newer);
+            } else {
+                connection.moveAsAsked(successor.address(), reason.text);
             }
         }
 

@@ -1,5 +1,6 @@
 package dev.hawser.client.transaction;
 
+import java.util.function.Supplier;
 import dev.hawser.AbortReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.safety.Attempts;
@@ -12,11 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what a call does about each reason for which its attempt is denied or refused. Only a call that meets one has this. */
 final class Rejections {
+    /** A writer that may not read the holder of a unique value is never told its key. */
+    private static final int MOST_RERUNS_FOR_A_KEY = 2;
+
     private final Calls calls;
     private final Call call;
     private final Attempts attempts;
     private final Delivery delivery;
     private @Nullable Deletion deletion;
+    private int rerunsForAKey;
 
     Rejections(Calls calls, Call call, Attempts attempts, Delivery delivery) {
         this.calls = calls;
@@ -33,9 +38,11 @@ final class Rejections {
         } else if (reason == Denial.Reason.SHARE_DELETED) {
             deletion().awaitNotice(target);
         } else if (reason == Denial.Reason.GUARD_FAILED) {
-            onGuardDenied(target, denial.found());
+            onGuardDenied(target, denial);
         } else if (reason == Denial.Reason.DUPLICATE) {
-            call.end(call.diagnosis.duplicate(denial));
+            abort(denial, () -> call.diagnosis.duplicate(denial));
+        } else if (reason == Denial.Reason.OUT_OF_BOUNDS) {
+            abort(denial, () -> call.diagnosis.denied(reason, call.submission(), target));
         } else if (!reason.isWorthRetrying()) {
             call.end(call.diagnosis.denied(reason, call.submission(), target));
         } else if (reason == Denial.Reason.IN_DOUBT) {
@@ -71,10 +78,19 @@ final class Rejections {
         return deletion;
     }
 
-    private void onGuardDenied(@Nullable ShareKey target, @Nullable Found found) {
-        OtherForms next = call.submission().formsToTryAfter(call.otherForms, target, found);
+    /** A no that is repeated from the ledger names no key. It is final for its attempt, so a new one may ask again, if there is ample time. */
+    private void abort(Denial denial, Supplier<Ending> ending) {
+        if (denial.share() == 0 && call.timing.hasMostOfItsTime() && rerunsForAKey++ < MOST_RERUNS_FOR_A_KEY) {
+            call.runAfresh();
+        } else {
+            call.end(ending.get());
+        }
+    }
+
+    private void onGuardDenied(@Nullable ShareKey target, Denial denial) {
+        OtherForms next = call.submission().formsToTryAfter(call.otherForms, target, denial.found());
         if (next == null) {
-            call.end(call.diagnosis.denied(Denial.Reason.GUARD_FAILED, call.submission(), target));
+            abort(denial, () -> call.diagnosis.denied(Denial.Reason.GUARD_FAILED, call.submission(), target));
         } else {
             call.otherForms = next;
             call.runAfresh();

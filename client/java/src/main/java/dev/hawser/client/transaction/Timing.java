@@ -77,6 +77,10 @@ final class Timing {
         return Math.min(calls.answerMicros(), Math.max(busyMicros, marginMicros() + linkMicros));
     }
 
+    boolean hasMostOfItsTime() {
+        return deadlineMicros - calls.loop.nowMicros() > allowedMicros / 2;
+    }
+
     boolean hasWaitedForSession() {
         return hasWaitedForSession;
     }

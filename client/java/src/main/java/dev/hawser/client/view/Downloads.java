@@ -27,6 +27,7 @@ final class Downloads {
 
     private final Loop loop;
     private final Map<Integer, Kept> byShare = new TreeMap<>();
+    private Map<Integer, Kept> offered = new TreeMap<>();
 
     Downloads(Loop loop) {
         this.loop = loop;
@@ -51,6 +52,19 @@ final class Downloads {
         return points;
     }
 
+    /** Does the same for a session that begins while the present one still brings more. */
+    List<ResumePoint> offer(int roomBytes) {
+        offered = new TreeMap<>(byShare);
+        return points(roomBytes);
+    }
+
+    /** Such a session goes on from its hello, and would not remove what has come since. */
+    void returnToOffer() {
+        byShare.clear();
+        byShare.putAll(offered);
+        offered.clear();
+    }
+
     /** If it has been given up since the hello, the session ends, and the next one starts the download afresh. */
     Kept of(int share) {
         Kept kept = byShare.get(share);
@@ -66,9 +80,11 @@ final class Downloads {
 
     void forget(int share) {
         byShare.remove(share);
+        offered.remove(share);
     }
 
     void forgetOld() {
         byShare.values().removeIf(kept -> loop.nowMicros() - kept.keptAtMicros > KEPT_MICROS);
+        offered.keySet().retainAll(byShare.keySet());
     }
 }

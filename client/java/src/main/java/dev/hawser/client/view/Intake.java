@@ -1,5 +1,7 @@
 package dev.hawser.client.view;
 
+import dev.hawser.client.view.LiveShare.Standing;
+import java.util.HashSet;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
@@ -100,16 +102,32 @@ public final class Intake {
 
     /** Returns what starts the next main session while the present one goes on, or null unless that could be trimmed like a shortcut. */
     public ToGateway.@Nullable Hello successorsHello(long cluster, String token) {
-        List<Integer> shares = wantedShares();
-        boolean isSteady = views.holdsNothing() ? !isOpening.getAsBoolean() : takesEntriesAhead();
-        return isSteady && shares.size() <= MAX_NAMED_SHARES
-                ? new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares)
+        List<Integer> shares = sharesToHandOver();
+        return shares == null
+                ? null
+                : views.offeringDownloads(new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares));
+    }
+
+    public boolean canHandOverTo(ToGateway.Hello successors) {
+        List<Integer> shares = sharesToHandOver();
+        return shares != null && new HashSet<>(successors.shares()).containsAll(shares);
+    }
+
+    /** Shares that are joining or asked for are left out. They are asked for again, as in any new session. */
+    private @Nullable List<Integer> sharesToHandOver() {
+        List<LiveShare> held = views.shares().stream().filter(share -> share.standing != Standing.JOINING).toList();
+        List<LiveShare> carried = held.stream().filter(share -> share.standing != Standing.ASIDE).toList();
+        boolean isSteady = received() >= mainOnlyUntilView
+                && !carried.isEmpty()
+                && carried.stream().allMatch(share -> share.standing == Standing.CURRENT);
+        return (held.isEmpty() || isSteady) && held.size() <= MAX_NAMED_SHARES
+                ? held.stream().map(share -> share.handle.id()).toList()
                 : null;
     }
 
     /** The last session has brought the view further than this one's hello, just as a shortcut would have. */
     public void onSuccessor(ToGateway.Hello hello) {
-        views.onResumed(hello.shares());
+        views.onSuccessor(hello.shares());
         mainView = hello.view();
         toldView = mainView;
         tellMainSession();

@@ -152,7 +152,12 @@ public final class Views {
                 .resuming(downloads.points(HELLO_BYTES - measured.size()));
     }
 
-    void onResumed(List<Integer> shares) {
+    ToGateway.Hello offeringDownloads(ToGateway.Hello successors) {
+        return successors.resuming(downloads.offer(HELLO_BYTES - successors.encode().length));
+    }
+
+    void onSuccessor(List<Integer> shares) {
+        downloads.returnToOffer();
         resumed = shares;
     }
 

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -89,11 +90,34 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
     void norWhileTheProcessIsOpeningAShare() {
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
             Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskCopy);
             var unused = writer.client.open(List.of("large"));
+            story.passMillis(500);
+        });
+    }
+
+    @Test
+    void norIfThatShareJoinsWhileTheNextSessionBegins() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
+            List<Object> opens = new ArrayList<>();
+            story.cluster.links().addTap((from, to, fromProcess, bytes) -> {
+                boolean isCandidateReady = to.equals(writer.client.name())
+                        && !from.equals(gateway.process().host())
+                        && Wiretap.unpack(fromProcess, bytes).stream().anyMatch(ToProcess.Pulse.class::isInstance);
+                if (isCandidateReady && opens.add(to) && opens.size() == 1) {
+                    story.cluster.timeline().after(1, () -> opens.add(writer.client.open(List.of("large"))));
+                }
+            });
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
+    void norIfItHasThousandsOpen() {
+        assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
+            story.await(writer.client.open(IntStream.range(0, 2_048).mapToObj(i -> "more" + i).toList()));
             story.passMillis(500);
         });
     }

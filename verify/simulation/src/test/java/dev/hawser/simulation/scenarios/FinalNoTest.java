@@ -1,5 +1,11 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.server.peers.AttemptId;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
+import java.time.Duration;
+import dev.hawser.TransactionOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,14 +80,31 @@ class FinalNoTest {
 
     @Test
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
-        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
+        Set<AttemptId> lost = new HashSet<>();
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
         var adding = weigher.hawser()
                 .runAsync(
                         tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
+
+        assertThat(story.await(adding)).isInstanceOfSatisfying(Outcome.Aborted.class, aborted -> {
+            assertThat(aborted.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
+            assertThat(aborted.attempts()).as("it has asked twice for the key").isEqualTo(3);
+        });
+    }
+
+    @Test
+    void anAbortNamesItsKeyThoughItsFirstNoIsLost() {
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
+        var calls = List.of(
+                weigher.hawser().runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)),
+                weigher.hawser().runAsync(tx -> weigher.share(YARD).map("gone", Box.class).update(tx, "a", Update.set("weightKg", 1))));
         story.passMillis(100);
         mend.run();
 
-        assertAbortedAtOnce(story.await(adding), AbortReason.OUT_OF_BOUNDS);
+        assertThat(calls).map(call -> ((Outcome.Aborted<?>) story.await(call)).conflict())
+                .doesNotContainNull()
+                .map(conflict -> conflict.share() + ":" + conflict.key())
+                .containsExactly("share1:free", "share1:gone/a");
     }
 
     @Test

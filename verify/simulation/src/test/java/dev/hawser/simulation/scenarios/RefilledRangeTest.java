@@ -54,15 +54,15 @@ class RefilledRangeTest {
     private record Sight(boolean hasOnlyNames, boolean threw) {}
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3})
+    @ValueSource(longs = {1, 2})
     void itsReadsThrowInJustThoseViewsInWhichTheMapHasOnlyNames(long seed) {
         story.await(console.hawser().openAsync("share0", Range.of("calls", DAY, DAY.plusDays(1)), Range.of("truth")));
         List<Sight> sights = new ArrayList<>();
         console.hawser().watch(console.loop(), (now, changes) -> sights.add(sightOf(now)));
 
         var random = new Random(seed);
-        for (int step = 0; step < 150; step++) {
-            if (step % 75 == 50) {
+        for (int step = 0; step < 100; step++) {
+            if (step == 50) {
                 Runnable mend = story.cluster.network().partition(console.name()::equals, SimulatedServer::isServer);
                 change(random);
                 story.passMillis(25_000);

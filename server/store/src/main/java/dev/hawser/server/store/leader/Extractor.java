@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Answers reads of shares that are not open, from the applied state.
  *
  * <p>No old versions are kept, so an extract says between which times it holds. It begins at or after the last write to its range. It
- * ends at the group's last time, or just below a prepared attempt that writes there, and like a closed time that is final. A deposed
+ * ends at the group's last or pledged time, or just below a prepared attempt that writes there, and like a closed time that is final. A deposed
  * leader's extract is therefore true as well. Only one that must be the latest waits for a batch, which proves the lead, and then for
  * the writers that were prepared by then, since those may have been confirmed.
  */
@@ -113,7 +113,7 @@ final class Extractor {
                 return;
             }
         }
-        long through = state.last();
+        long through = ask.latest() ? waiting.timeHeldFor(ask.time()) : state.last();
         for (Prepared writer : writersOf(ask.share(), spans)) {
             if (mustAwait(writer, ask, start, spans)) {
                 waiting.untilDecided(writer, read);

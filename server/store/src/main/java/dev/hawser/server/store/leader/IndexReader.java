@@ -212,7 +212,7 @@ final class IndexReader {
         private void sendOrWait(List<Hit> hits, long since, List<Slice> values) {
             Predicate<Attempt> mayChangeIt =
                     writer -> values.stream().anyMatch(value -> mayChangeAnswer(writer, value));
-            long through = state.last();
+            long through = waiting.timeHeldFor(ask.time());
             for (Prepared writer : state.undecided().all()) {
                 if (!mayChangeIt.test(writer.attempt())) {
                     continue;

@@ -74,6 +74,14 @@ final class WaitingReads {
         }
     }
 
+    /**
+     * Returns the time through which the applied state holds, but for prepared attempts. A read that names a time must fit other answers, and
+     * a busy object's last write lies just at the group's last time. So it also gets the time up to the next batch, as a view would.
+     */
+    long timeHeldFor(long askedTime) {
+        return askedTime == 0 ? state.last() : batcher.pledge().last();
+    }
+
     Start start(boolean isLatest) {
         return new Start(context.nowMicros(), state.highestTime(), isLatest);
     }
