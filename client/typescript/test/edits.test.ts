@@ -132,7 +132,11 @@ test.for(['open', 'range', 'remote'])('so does an append, if a decimal has just 
   const [[old, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
   const name = `first-job-${way}`;
   const jobs = (await other.create(name)).queue('jobs');
-  const share = await (way === 'remote' ? old.remote(name) : way === 'open' ? old.open(name) : old.open(name, { ranges: [{ collection: 'jobs' }] }));
+  const share = await (way === 'remote'
+    ? old.remote(name)
+    : way === 'open'
+      ? old.open(name)
+      : old.open(name, { ranges: [{ collection: 'jobs' }] }));
   await old.transact((tx) => share.queue('jobs').size(tx));
   const send = Delivery.prototype.start;
   const overtaken = vi.spyOn(Delivery.prototype, 'start').mockImplementationOnce(function (this: Delivery) {
@@ -151,7 +155,9 @@ test.for(['open', 'range', 'remote'])('so does an append, if a decimal has just 
 test('a first entry that is rewritten with the types that it had is no conflict', async () => {
   const typed = (kg: string) => ({ kg: new Decimal(kg), parts: [{ at: new Instant(0, 0) }], tags: new Set(['a']) });
   const edit: Edit = (tx, boxes) =>
-    boxes.withShape({ kg: 'any', parts: 'any', tags: 'any' }).put(tx, 'b', { kg: 'none', parts: [{ at: 'soon' }], tags: {} });
+    boxes
+      .withShape({ kg: 'any', parts: 'any', tags: 'any' })
+      .put(tx, 'b', { kg: 'none', parts: [{ at: 'soon' }], tags: {} });
   let runs = 0;
 
   const { failure } = await race('same-types', typed('1.0'), typed('2.0'), (tx, boxes) => (runs++, edit(tx, boxes)));

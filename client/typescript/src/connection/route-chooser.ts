@@ -238,7 +238,14 @@ export class RouteChooser {
     this.#end(reason);
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
-    const counts = { ticks: 0, probes: 0, betterPulses: 0, pulsesLetPass: 0, successorsWelcomed: 0, leavingUntilTicks: 0 };
+    const counts = {
+      ticks: 0,
+      probes: 0,
+      betterPulses: 0,
+      pulsesLetPass: 0,
+      successorsWelcomed: 0,
+      leavingUntilTicks: 0,
+    };
     const search = {
       reason,
       unasked,

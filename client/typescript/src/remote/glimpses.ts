@@ -30,6 +30,7 @@ const labelOf = ({ share, selection }: Need): string =>
  */
 export class Glimpses {
   readonly #found = new Map<string, Entry[]>();
+  readonly #samples: string[] = [];
 
   get isEmpty(): boolean {
     return this.#found.size === 0;
@@ -40,6 +41,11 @@ export class Glimpses {
     return this.#found.get(labelOf(need));
   }
 
+  /** A leader may have denied the call because one of them is out of date. */
+  forgetSamples(): void {
+    for (const label of this.#samples.splice(0)) this.#found.delete(label);
+  }
+
   /**
    * One fetch names a batch of keys, and those that its answer has not reached are split into smaller batches. A cluster of 0.4.0 is asked
    * for the range of each batch instead.
@@ -47,6 +53,7 @@ export class Glimpses {
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
     const look: Look = (need, latest = true) => lookAt(fetcher, need, latest, untilMs);
     const { mayNameKeys } = fetcher;
+    for (const need of needs) if (isSample(need)) this.#samples.push(labelOf(need));
     const batchesOf = (sorted: Need[], reach: number) => split(sorted, mayNameKeys ? reach : 1);
     const unsent = [
       ...needs.filter(isSample).map((need) => [need]),

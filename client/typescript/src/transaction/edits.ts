@@ -123,7 +123,12 @@ export class Edits {
   withSampledTypes(part: Part): Part {
     const declared = [...this.#sampled.values()]
       .filter(({ share }) => share === part.share && part.writes.length > 0)
-      .map(({ prefix, range, object }): Guard => ({ kind: 'sampledTypes', key: prefix, range, types: typesOf(object) }));
+      .map(({ prefix, range, object }): Guard => ({
+        kind: 'sampledTypes',
+        key: prefix,
+        range,
+        types: typesOf(object),
+      }));
     return { ...part, guards: [...part.guards, ...declared] };
   }
 

@@ -53,7 +53,10 @@ export class Remotes {
   /** Learns from a denial, and tells whether fetching afresh may cure it. */
   onDenied(draft: Draft, { share, key, reason }: Denial): boolean {
     if (!draft.remoteWriters.some(({ base }) => share === 0 || share === base.id)) return false;
-    if (reason === 'conflict') (this.#suspects ??= new Set()).add(key);
+    if (reason === 'conflict') {
+      (this.#suspects ??= new Set()).add(key);
+      this.#glimpses.forgetSamples();
+    }
     // No view waits for the group of a remote share, so only a fetch makes sure that it has reached the snapshot.
     const isBehind = reason === 'impossibleTime' && this.#timeDenials++ < MAX_TIME_DENIALS;
     return (isBehind || reason === 'moved' || reason === 'shareDeleted') && this.forgetSharesOf(draft);

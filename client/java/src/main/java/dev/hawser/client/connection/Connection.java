@@ -219,9 +219,7 @@ public final class Connection {
     /** Makes a session that has just been welcomed the main one, or returns false if the process has other shares than its hello. */
     boolean moveTo(Session successor, ToProcess.Welcome welcome, String reason) {
         Session left = session;
-        if (left == null
-                || welcome.cluster() != cluster
-                || !listener.canHandOverTo(successor.hello())) {
+        if (left == null || welcome.cluster() != cluster || !listener.canHandOverTo(successor.hello())) {
             return false;
         }
         listener.onMovingAsAsked();

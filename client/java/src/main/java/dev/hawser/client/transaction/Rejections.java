@@ -1,14 +1,13 @@
 package dev.hawser.client.transaction;
 
-import java.util.function.Supplier;
 import dev.hawser.AbortReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.safety.Attempts;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a call does about each reason for which its attempt is denied or refused. Only a call that meets one has this. */

@@ -1,10 +1,9 @@
 package dev.hawser.client.view;
 
-import dev.hawser.client.view.LiveShare.Standing;
-import java.util.HashSet;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
+import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
@@ -14,6 +13,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Excerpt.Run;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -115,8 +115,11 @@ public final class Intake {
 
     /** Shares that are joining or asked for are left out. They are asked for again, as in any new session. */
     private @Nullable List<Integer> sharesToHandOver() {
-        List<LiveShare> held = views.shares().stream().filter(share -> share.standing != Standing.JOINING).toList();
-        List<LiveShare> carried = held.stream().filter(share -> share.standing != Standing.ASIDE).toList();
+        List<LiveShare> held = views.shares().stream()
+                .filter(share -> share.standing != Standing.JOINING)
+                .toList();
+        List<LiveShare> carried =
+                held.stream().filter(share -> share.standing != Standing.ASIDE).toList();
         boolean isSteady = received() >= mainOnlyUntilView
                 && !carried.isEmpty()
                 && carried.stream().allMatch(share -> share.standing == Standing.CURRENT);

@@ -1,6 +1,5 @@
 package dev.hawser.client.view;
 
-import dev.hawser.kernel.wire.ToProcess;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.copy.ContentsEditor;
@@ -14,6 +13,7 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;

@@ -294,7 +294,10 @@ public final class Views {
         clearFrame();
         showThoseThatAreBack();
         formReports.onFrame(end.probe());
-        heldBack = formReports.areAwaited() || doubts.wouldTear(sharesExcept(share -> share.unavailable)) || !adrift.isEmpty() || wouldLoseAll();
+        heldBack = formReports.areAwaited()
+                || doubts.wouldTear(sharesExcept(share -> share.unavailable))
+                || !adrift.isEmpty()
+                || wouldLoseAll();
         if (heldBack) {
             holdBack();
         } else {

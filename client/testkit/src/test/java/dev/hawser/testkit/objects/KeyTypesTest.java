@@ -23,7 +23,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A map or set has one type of key, and every way to use it with another throws. */
 class KeyTypesTest extends TwoProcesses {

@@ -1,10 +1,10 @@
 package dev.hawser.kernel.objects;
 
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.values.KeyForm;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.hawser.kernel.values;
 
-import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.Fields;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -67,15 +67,22 @@ public final class LostTypes {
         NavigableMap<byte[], List<Slice>> storedFields = fieldsOf(stored);
         NavigableMap<byte[], List<Slice>> seenFields = fieldsOf(seen);
         for (Map.Entry<byte[], List<Slice>> field : fieldsOf(written).entrySet()) {
-            if (mayBeIn(field.getValue(), storedFields.getOrDefault(field.getKey(), List.of()), seenFields.getOrDefault(field.getKey(), List.of()), depth + 1)) {
+            if (mayBeIn(
+                    field.getValue(),
+                    storedFields.getOrDefault(field.getKey(), List.of()),
+                    seenFields.getOrDefault(field.getKey(), List.of()),
+                    depth + 1)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean replaces(List<Slice> written, Tag plain, List<Slice> stored, List<Slice> seen, Tag... typed) {
-        return has(written, plain) && !has(stored, plain) && Stream.of(typed).anyMatch(tag -> has(stored, tag) && !has(seen, tag));
+    private static boolean replaces(
+            List<Slice> written, Tag plain, List<Slice> stored, List<Slice> seen, Tag... typed) {
+        return has(written, plain)
+                && !has(stored, plain)
+                && Stream.of(typed).anyMatch(tag -> has(stored, tag) && !has(seen, tag));
     }
 
     private static boolean has(List<Slice> values, Tag tag) {

@@ -1,8 +1,5 @@
 package dev.hawser.kernel.wire;
 
-import java.util.function.BiConsumer;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -12,7 +9,10 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.values.KeyForm;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -118,7 +118,8 @@ public record Section(int share, Kind kind, Slice data) {
         var change = new ChangeCursor();
         int end = changes.offset() + changes.length();
         for (int at = changes.offset(); at < end; at = change.end()) {
-            for (KeyForm form : ranges.formsFor(change.moveTo(changes.array(), at, end).key())) {
+            for (KeyForm form :
+                    ranges.formsFor(change.moveTo(changes.array(), at, end).key())) {
                 visitor.accept(form, change);
             }
         }

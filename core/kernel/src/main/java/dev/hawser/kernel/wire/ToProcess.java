@@ -1,6 +1,5 @@
 package dev.hawser.kernel.wire;
 
-import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -15,6 +14,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.values.KeyForm;
 import java.util.Collections;
 import java.util.List;
 
@@ -171,7 +171,10 @@ public sealed interface ToProcess extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(230).writeVarint(share).writeList(inUse, KeyForm::write).writeList(unused, KeyForm::write);
+            out.writeByte(230)
+                    .writeVarint(share)
+                    .writeList(inUse, KeyForm::write)
+                    .writeList(unused, KeyForm::write);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -117,7 +117,8 @@ class AnswerDuringAMoveTest {
     @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
     void norIfItHasThousandsOpen() {
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
-            story.await(writer.client.open(IntStream.range(0, 2_048).mapToObj(i -> "more" + i).toList()));
+            story.await(writer.client.open(
+                    IntStream.range(0, 2_048).mapToObj(i -> "more" + i).toList()));
             story.passMillis(500);
         });
     }

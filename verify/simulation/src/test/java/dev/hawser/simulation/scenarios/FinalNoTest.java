@@ -1,11 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.server.peers.AttemptId;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import java.time.Duration;
-import dev.hawser.TransactionOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,12 +10,16 @@ import dev.hawser.ShareDeletedException;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -81,7 +79,8 @@ class FinalNoTest {
     @Test
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
         Set<AttemptId> lost = new HashSet<>();
-        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
+        Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
         var adding = weigher.hawser()
                 .runAsync(
                         tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
@@ -96,12 +95,19 @@ class FinalNoTest {
     void anAbortNamesItsKeyThoughItsFirstNoIsLost() {
         Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
         var calls = List.of(
-                weigher.hawser().runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)),
-                weigher.hawser().runAsync(tx -> weigher.share(YARD).map("gone", Box.class).update(tx, "a", Update.set("weightKg", 1))));
+                weigher.hawser()
+                        .runAsync(tx -> weigher.share(YARD)
+                                .counter("free")
+                                .bounded(0, 5)
+                                .add(tx, 6)),
+                weigher.hawser()
+                        .runAsync(tx ->
+                                weigher.share(YARD).map("gone", Box.class).update(tx, "a", Update.set("weightKg", 1))));
         story.passMillis(100);
         mend.run();
 
-        assertThat(calls).map(call -> ((Outcome.Aborted<?>) story.await(call)).conflict())
+        assertThat(calls)
+                .map(call -> ((Outcome.Aborted<?>) story.await(call)).conflict())
                 .doesNotContainNull()
                 .map(conflict -> conflict.share() + ":" + conflict.key())
                 .containsExactly("share1:free", "share1:gone/a");

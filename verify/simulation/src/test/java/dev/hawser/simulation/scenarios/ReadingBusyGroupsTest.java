@@ -1,38 +1,23 @@
 package dev.hawser.simulation.scenarios;
-import java.util.function.Supplier;
-import dev.hawser.SharedMap;
-import dev.hawser.Outcome;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.Share;
-import dev.hawser.Snapshot;
-import dev.hawser.Transaction;
-import dev.hawser.TransactionOptions;
+import dev.hawser.SharedMap;
 import dev.hawser.Update;
-import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Json;
-import dev.hawser.server.admin.Order;
-import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToHistory;
 import dev.hawser.simulation.cluster.SimulatedClient;
-import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Weather;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
-import java.util.function.ToLongBiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** An object in each of two groups is updated all the time, and a process that has neither share open reads both. */
 class ReadingBusyGroupsTest {
@@ -47,8 +32,11 @@ class ReadingBusyGroupsTest {
 
     ReadingBusyGroupsTest() {
         story.await(client.hawser()
-                .adminAsync("create-index", Json.write(new IndexDefinition("states", "share*", "cranes", "state", false))));
-        story.await(client.hawser().runAsync(tx -> story.shares.forEach(share -> cranesIn(client.share(share)).put(tx, "a", new Crane("busy", 0)))));
+                .adminAsync(
+                        "create-index", Json.write(new IndexDefinition("states", "share*", "cranes", "state", false))));
+        story.await(client.hawser()
+                .runAsync(tx -> story.shares.forEach(
+                        share -> cranesIn(client.share(share)).put(tx, "a", new Crane("busy", 0)))));
         story.passMillis(1_000);
         story.cluster.network().setWeather(Weather.calm(3_000));
     }
@@ -68,13 +56,21 @@ class ReadingBusyGroupsTest {
     void alsoIfOneLeaderAlwaysGetsItsQuestionLate() {
         var fetch = fetch();
         Set<Long> lost = new HashSet<>();
-        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskExtract ask && to.number() == 2 && lost.add(ask.request()));
+        Wiretap.lose(
+                story.cluster,
+                (to, message) ->
+                        message instanceof ToGroup.AskExtract ask && to.number() == 2 && lost.add(ask.request()));
         assertThatEachEnds(fetch);
     }
 
     private Supplier<CompletableFuture<? extends List<?>>> fetch() {
-        List<Share> remotes = story.shares.stream().map(share -> story.await(reader.findRemote(share))).toList();
-        return () -> reader.hawser().fetchAsync(now -> remotes.stream().map(share -> cranesIn(share).require(now, "a")).toList());
+        List<Share> remotes = story.shares.stream()
+                .map(share -> story.await(reader.findRemote(share)))
+                .toList();
+        return () -> reader.hawser()
+                .fetchAsync(now -> remotes.stream()
+                        .map(share -> cranesIn(share).require(now, "a"))
+                        .toList());
     }
 
     private void assertThatEachEnds(Supplier<CompletableFuture<? extends List<?>>> reading) {
@@ -83,7 +79,9 @@ class ReadingBusyGroupsTest {
             for (int step = 0; step < 1_500 && !read.isDone(); step++) {
                 Writer writer = crowd.all.get(lifts++ % crowd.all.size());
                 for (String share : story.shares) {
-                    var unused = writer.client.hawser().runAsync(tx -> cranesIn(writer.share(share)).update(tx, "a", Update.add("lifts", 1)));
+                    var unused = writer.client
+                            .hawser()
+                            .runAsync(tx -> cranesIn(writer.share(share)).update(tx, "a", Update.add("lifts", 1)));
                 }
                 story.passMillis(1);
             }

@@ -1,39 +1,23 @@
 package dev.hawser.simulation.scenarios;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hawser.InDoubtException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.Range;
-import dev.hawser.RangeNotOpenException;
-import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
-import dev.hawser.Subscription;
 import dev.hawser.Transaction;
-import dev.hawser.kernel.wire.Section;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import dev.hawser.simulation.cluster.Wiretap;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +30,8 @@ class RefilledRangeTest {
     private final SimulatedClient office = story.connect();
     private final SimulatedClient console = story.connect("share1");
     private final SharedMap<String, String> texts = office.share("share0").map("calls", String.class);
-    private final SharedMap<LocalDate, String> days = office.share("share0").map("calls", LocalDate.class, String.class);
+    private final SharedMap<LocalDate, String> days =
+            office.share("share0").map("calls", LocalDate.class, String.class);
     private final SharedMap<String, Boolean> truth = office.share("share0").map("truth", Boolean.class);
     private final NavigableSet<String> storedDays = new TreeSet<>();
     private boolean hasName;

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.server.gateway.safety.Capture;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -10,8 +9,8 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.server.gateway.hub.Entries;
 import dev.hawser.server.gateway.hub.ShareWindow;
+import dev.hawser.server.gateway.safety.Capture;
 import dev.hawser.server.shares.ObjectTable;
 import java.util.Iterator;
 import java.util.List;
@@ -67,7 +66,8 @@ final class FormCheck implements Piece {
     public @Nullable Section next(Room room) {
         for (; !done && room.work > 0; room.work--) {
             if (nextChange < entryEnd) {
-                nextChange = change.moveTo(window.tail().encoded().array(), nextChange, entryEnd).end();
+                nextChange = change.moveTo(window.tail().encoded().array(), nextChange, entryEnd)
+                        .end();
                 follow(change.key(), change.isDelete(), room);
             } else if (log.hasMore()) {
                 Slice changes = LogEntry.read(log).changes();

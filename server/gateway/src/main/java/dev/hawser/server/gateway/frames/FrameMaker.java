@@ -1,11 +1,11 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.server.gateway.lane.OpenShare;
-import dev.hawser.server.gateway.hub.ShareWindow;
-import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ResumePoint;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.ShareTap;
+import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
 import java.util.function.Function;
@@ -105,7 +105,10 @@ final class FrameMaker {
             ShareWindow window = filter.ranges.hasForms() ? windowOf(share, capture, frame.view()) : null;
             if (window != null
                     && (filter.checkedThrough < window.baseTime()
-                            || !window.tail().through(frame.view()).after(filter.checkedThrough).isEmpty())) {
+                            || !window.tail()
+                                    .through(frame.view())
+                                    .after(filter.checkedThrough)
+                                    .isEmpty())) {
                 frame.add(new FormCheck(share.id(), filter, window, frame.view()), window);
             }
         }

@@ -1,13 +1,13 @@
 package dev.hawser.server.gateway.frames;
 
-import dev.hawser.server.gateway.safety.Capture;
-import java.util.LinkedHashMap;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
+import dev.hawser.server.gateway.safety.Capture;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;

@@ -31,7 +31,8 @@ final class Narrowings {
         int needed = 2
                 + narrow.ranges().size()
                 + narrow.forms().stream()
-                        .mapToInt(form -> SHARE_EQUIVALENTS_PER_FORM + form.parts().size() / Byte.SIZE)
+                        .mapToInt(form ->
+                                SHARE_EQUIVALENTS_PER_FORM + form.parts().size() / Byte.SIZE)
                         .sum()
                 + (int) (bytes / RoomForShares.BYTES_PER_SHARE);
         KeyRanges ranges = KeyRanges.of(narrow.ranges()).withForms(narrow.forms());

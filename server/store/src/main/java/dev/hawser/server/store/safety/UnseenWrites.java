@@ -1,7 +1,5 @@
 package dev.hawser.server.store.safety;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -18,8 +16,10 @@ import dev.hawser.kernel.values.LostTypes;
 import dev.hawser.kernel.values.Narrowing;
 import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Obstacle;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +103,8 @@ final class UnseenWrites {
                     }
                 } else if (guard instanceof Guard.SampledTypes sample && sampled.add(sample.key())) {
                     carried = sampled.size() == 1 ? carriedByCollection(part) : carried;
-                    Key first = retypedFirst(part.share(), sample, carried.getOrDefault(sample.key(), List.of()), attempt.snapshot());
+                    Key first = retypedFirst(
+                            part.share(), sample, carried.getOrDefault(sample.key(), List.of()), attempt.snapshot());
                     if (first != null) {
                         return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), first);
                     }
@@ -141,7 +142,8 @@ final class UnseenWrites {
         for (Write write : part.writes()) {
             CollectionKey collection = CollectionKey.owning(write.key());
             if (collection != null) {
-                carried.computeIfAbsent(collection.prefix(), any -> new ArrayList<>()).add(write.carriedFields());
+                carried.computeIfAbsent(collection.prefix(), any -> new ArrayList<>())
+                        .add(write.carriedFields());
             }
         }
         return carried;
