@@ -4,8 +4,6 @@ Reports: a tester. Harm: wrong answer. State: partly fixed.
 
 **Found by** the tester of a Java service.
 
-**For users.** If a map is emptied and refilled with another class of key while Java has a range of it open, reads in that range find nothing where they should throw.
-
 **How it showed.** A program opened a range of `Bay` keys in a map of `Slot` keys. Its put committed, and correct programs could no longer list the map.
 
 **Cause.** All records are stored as tuples, and all dates as strings. So such a range brought no key by which to see the mistake.
@@ -14,8 +12,14 @@ Reports: a tester. Harm: wrong answer. State: partly fixed.
 
 A first fix fetched a sample at the `open` and before a write. A map that was filled later still read as empty.
 
-**What is left.** A copy does not hear that the last key of its form has gone, as that may lie outside its ranges. Its reads then rightly find no such key, but do not throw until it is downloaded anew. Its writes ask the leader, and throw. Throwing at any key of another form closed this, but shut out correct programs. An exact answer needs a gateway that keeps a sample of each such collection current with every frame.
+A copy still did not hear that the last key of its form had gone, as that may lie outside its ranges. So a map that was emptied and refilled in another class read as empty. Throwing at any key of another form closed this, but shut out correct programs.
 
-**Cost.** The gateway takes apart each changed key of such a collection that it leaves out. A catch-up after a lost connection goes through the whole collection, though it sends only the range.
+**Second fix.** The gateway keeps a few keys of each form as witnesses, and searches the share only when all of those have gone (`FormCheck`). From version 10 it tells the result in `Forms`. Shortcuts bring no such report, and nor does a session's first frame. If a read would depend on one, the view waits for it (`FormReports`).
 
-**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and the three after it, and `OpenRangeTest.aCatchUpRemovesAllKeysOfAnotherFormThatHaveGone`. `KeyTypesTest.norCanItThenBeRead` is expected to fail.
+**Cost.** The gateway takes apart each changed key of such a collection twice, and sends a short message with each frame that deletes from it. A catch-up after a lost connection goes through the whole collection, though it sends only the range. A view can wait a round trip, but only while a range is empty and its map has stray keys.
+
+**Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and those after it up to `norCanItThenBeRead`, and `OpenRangeTest.aCatchUpRemovesAllKeysOfAnotherFormThatHaveGone`. `RefilledRangeTest` draws changes and broken links, and checks every view. It failed without the second fix.
+
+**What is left.** A gateway sends a share whole, and reports nothing, if the identity has no memory left there or the ranges name over four classes of key for one collection. Reads in a refilled map then rightly find no such key, but do not throw. Writes do.
+
+**For users.** If a gateway has no room to keep a Java program's ranges, reads in a map that has been refilled with another class of key find nothing where they should throw.

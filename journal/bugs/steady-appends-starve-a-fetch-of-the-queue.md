@@ -1,8 +1,6 @@
 # Steady appends across groups starved a fetch of the queue
 
-Reports: a tester. Harm: broken promise. State: partly fixed.
-
-**For users.** In TypeScript, a fetch of a long queue that keeps growing can fail as unavailable.
+Reports: a tester. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the changes to the commit protocol.
 
@@ -14,7 +12,7 @@ Reports: a tester. Harm: broken promise. State: partly fixed.
 
 That alone did not mend the tester's case. A long queue comes in pages, and only the last one waited, so they were never of one moment. Each page now waits for the writers of all the rest of its range.
 
-On an idle machine the fetch then still failed beyond 55,000 items, and beyond 85,000 with no marks at all. The likely cause is that a leader paces large answers, which parts the pages again. So on every second try the Java client keeps its newest answers, and asks only for the others. TypeScript still asks for all, as in 0.4.0, so a fetch of megabytes that keep changing can fail there as one that reads too much.
+On an idle machine the fetch then still failed beyond 55,000 items, and beyond 85,000 with no marks at all. The likely cause is that a leader paces large answers, which parts the pages again. So on every second try a client keeps its newest answers, and asks only for the others.
 
 **Cost.** While a read is starved, commits across groups that write its keys take up to a period longer. No format changes. Where a decision takes over 0.4 s, a gap is still a matter of chance.
 
@@ -22,4 +20,4 @@ On an idle machine the fetch then still failed beyond 55,000 items, and beyond 8
 
 With all three steps, the tester's Java case passed in one run on a shared machine. All 60 fetches succeeded while the queue grew to 89,828 items, and the slowest took 1.2 s.
 
-`remote.test.ts` has the expected failure for TypeScript. It puts an append between the answers of each try, in place of a leader's pacing, and the fetch ends only once the appends stop.
+The last test of `remote.test.ts` failed until TypeScript had the third step too. It puts an append between the answers of each try, in place of a leader's pacing. Objects that are busy in two groups have [a page of their own](a-read-of-two-busy-groups-starves.md).

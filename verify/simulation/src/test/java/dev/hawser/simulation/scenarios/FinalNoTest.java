@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,17 +79,10 @@ class FinalNoTest {
 
     @Test
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
-        Set<AttemptId> lost = new HashSet<>();
-        Wiretap.lose(
-                story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
-        var adding = weigher.hawser()
-                .runAsync(
-                        tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
+        Outcome.Aborted<?> aborted = abortWhileEachFirstNoIsLost();
 
-        assertThat(story.await(adding)).isInstanceOfSatisfying(Outcome.Aborted.class, aborted -> {
-            assertThat(aborted.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
-            assertThat(aborted.attempts()).as("it has asked twice for the key").isEqualTo(3);
-        });
+        assertThat(aborted.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
+        assertThat(aborted.attempts()).as("it has asked twice for the key").isEqualTo(3);
     }
 
     @Test
@@ -111,6 +105,19 @@ class FinalNoTest {
                 .doesNotContainNull()
                 .map(conflict -> conflict.share() + ":" + conflict.key())
                 .containsExactly("share1:free", "share1:gone/a");
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-repeated-no-names-no-key.md", withExceptions = AssertionError.class)
+    void alsoIfTheFirstNoToEachAttemptIs() {
+        assertThat(abortWhileEachFirstNoIsLost().conflict()).isNotNull();
+    }
+
+    private Outcome.Aborted<?> abortWhileEachFirstNoIsLost() {
+        Set<AttemptId> lost = new HashSet<>();
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
+        return (Outcome.Aborted<?>) story.await(weigher.hawser()
+                .runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)));
     }
 
     @Test

@@ -1,5 +1,10 @@
 package dev.hawser.simulation.scenarios;
 
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.YearMonth;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -65,6 +70,32 @@ class RefilledRangeTest {
 
         assertThat(Set.copyOf(sights)).containsOnly(new Sight(true, true), new Sight(false, false));
         assertThat(console.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    /** A gateway keeps no ranges that have five forms for one collection, just as it keeps none for which it has no room. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md", withExceptions = AssertionError.class)
+    void alsoIfTheShareIsSentWhole() {
+        assertThat(sightAfterARefillOfAWholeShare().threw()).isTrue();
+    }
+
+    @Test
+    void theViewDoesNotWaitForeverForAReportOnSuchAShare() {
+        assertThat(sightAfterARefillOfAWholeShare().hasOnlyNames()).isTrue();
+    }
+
+    private Sight sightAfterARefillOfAWholeShare() {
+        story.await(console.hawser().openAsync("share0", Range.of("calls", DAY, DAY.plusDays(1)), Range.of("truth"),
+                Range.of("other", DAY, null), Range.of("other", YearMonth.from(DAY), null), Range.of("other", DAY.atStartOfDay(), null),
+                Range.of("other", LocalTime.NOON, null), Range.of("other", Instant.EPOCH, null)));
+        story.await(office.hawser().runAsync(tx -> set(tx, "1970-01-01", true)));
+        story.await(office.hawser().runAsync(tx -> {
+            set(tx, "1970-01-01", false);
+            set(tx, "Emma", true);
+            truth.put(tx, "only names", true);
+        }));
+        story.passMillis(500);
+        return sightOf(console.hawser().snapshot());
     }
 
     private Sight sightOf(Snapshot now) {
