@@ -297,6 +297,9 @@ test('every message to a gateway has the bytes that Java gives it', () => {
   expect(Object.fromEntries(encoded)).toEqual({ ...vectors.toGateway, restoreConsumer: undefined });
 });
 
+// Only a client that names forms in its `Narrow` is told of them.
+delete vectors.toProcess.forms;
+
 test("a packet of all Java's messages to a process is read as they were meant", () => {
   expect(decodePacket(unhex(Object.values(vectors.toProcess).join('')))).toEqual(toProcess);
 });

@@ -163,7 +163,7 @@ class DeniedGuardTest extends ClientStory {
 
         Attempt second = submitted();
         assertThat(part(second).reads()).containsExactly(SLOT);
-        gateway.send(new ToProcess.Denied(second.id(), 2, 7, Denial.of(Denial.Reason.GUARD_FAILED)));
+        gateway.send(new ToProcess.Denied(second.id(), 2, 7, new Denial(Denial.Reason.GUARD_FAILED, YARD, SLOT)));
         assertFailedAfter(2, call);
     }
 

@@ -28,6 +28,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.KeyForm;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -253,6 +254,7 @@ class WireVectorsTest {
         messages.put("outOfTouch", new ToProcess.OutOfTouch(List.of("127.0.0.1:7400")));
         messages.put("commitLimit", new ToProcess.CommitLimit(3 << 20));
         messages.put("switched", new ToProcess.Switched(9));
+        messages.put("forms", new ToProcess.Forms(7, List.of(new KeyForm(KEY, List.of(KeyForm.Part.DATE))), List.of()));
         messages.put("holdBack", new ToProcess.HoldBack());
         messages.put("askReceipt", new ToProcess.AskReceipt());
         messages.put("frameEnd", new ToProcess.FrameEnd(TIME, 128));

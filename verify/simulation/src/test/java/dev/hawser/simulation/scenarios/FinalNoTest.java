@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A register in one group always names the slot, in another, that holds a box. So no update of that slot can truly fail. */
 class FinalNoTest {
@@ -115,9 +115,11 @@ class FinalNoTest {
 
     private Outcome.Aborted<?> abortWhileEachFirstNoIsLost() {
         Set<AttemptId> lost = new HashSet<>();
-        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
+        Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
         return (Outcome.Aborted<?>) story.await(weigher.hawser()
-                .runAsync(tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)));
+                .runAsync(
+                        tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)));
     }
 
     @Test

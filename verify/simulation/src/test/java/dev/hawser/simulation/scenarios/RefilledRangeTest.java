@@ -1,10 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.time.Instant;
-import java.time.LocalTime;
-import java.time.YearMonth;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -17,15 +12,20 @@ import dev.hawser.Transaction;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A console has an empty range of days open, while days and names come and go elsewhere in that map. */
 class RefilledRangeTest {
@@ -74,7 +74,9 @@ class RefilledRangeTest {
 
     /** A gateway keeps no ranges that have five forms for one collection, just as it keeps none for which it has no room. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
+            withExceptions = AssertionError.class)
     void alsoIfTheShareIsSentWhole() {
         assertThat(sightAfterARefillOfAWholeShare().threw()).isTrue();
     }
@@ -85,9 +87,16 @@ class RefilledRangeTest {
     }
 
     private Sight sightAfterARefillOfAWholeShare() {
-        story.await(console.hawser().openAsync("share0", Range.of("calls", DAY, DAY.plusDays(1)), Range.of("truth"),
-                Range.of("other", DAY, null), Range.of("other", YearMonth.from(DAY), null), Range.of("other", DAY.atStartOfDay(), null),
-                Range.of("other", LocalTime.NOON, null), Range.of("other", Instant.EPOCH, null)));
+        story.await(console.hawser()
+                .openAsync(
+                        "share0",
+                        Range.of("calls", DAY, DAY.plusDays(1)),
+                        Range.of("truth"),
+                        Range.of("other", DAY, null),
+                        Range.of("other", YearMonth.from(DAY), null),
+                        Range.of("other", DAY.atStartOfDay(), null),
+                        Range.of("other", LocalTime.NOON, null),
+                        Range.of("other", Instant.EPOCH, null)));
         story.await(office.hawser().runAsync(tx -> set(tx, "1970-01-01", true)));
         story.await(office.hawser().runAsync(tx -> {
             set(tx, "1970-01-01", false);
