@@ -121,13 +121,71 @@ test.for<[string, number, () => ReturnType<typeof http>]>([
   expect(await send()).toEqual({ status, body: { error: expect.stringContaining(words) } });
 });
 
-// journal/bugs/an-http-put-drops-unknown-fields.md
-test.fails('a put that lacks a stored field keeps it, or is refused', async () => {
+const BOX = {
+  number: 'A',
+  hazard: 'explosive',
+  lid: { colour: 'red', lock: 7 },
+  seals: [{ id: 1, by: 'Ada' }, { id: 2 }],
+};
+const { hazard, ...SAFE } = BOX;
+
+test.for<[string, object[], string | object]>([
+  ['lacks a field', [{ value: SAFE }], "'hazard'"],
+  ['lacks all but one', [{ value: { number: 'A' } }], "'hazard'"],
+  ['lacks a nested field', [{ value: { ...BOX, lid: { colour: 'blue' } } }], "'lock'"],
+  ["lacks an element's field", [{ value: { ...BOX, seals: [{ id: 1 }, { id: 2 }] } }], "'by'"],
+  ['sends all back', [{ value: { ...BOX, number: 'B' } }], { ...BOX, number: 'B' }],
+  ['sets a field to null', [{ value: { ...BOX, lid: null } }], { ...BOX, lid: null }],
+  ['removes a whole element', [{ value: { ...BOX, seals: [{ id: 2 }] } }], { ...BOX, seals: [{ id: 2 }] }],
+  ['swaps two records', [{ value: { number: 'B' } }, { key: 'b', value: BOX }], { number: 'B' }],
+  ['gives the field to another record', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard } }], SAFE],
+  ['gives another record a namesake', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard: 1 } }], "'hazard'"],
+  ['overwrites', [{ op: 'overwrite', value: { number: 'B' } }], { number: 'B' }],
+])('a put loses no stored field unasked, in a map or a list: it %s', async ([name, writes, result]) => {
   const hawser = await cluster.connect();
-  const boxes = (await hawser.create('http/unknown')).map('boxes');
-  await hawser.transact((tx) => boxes.put(tx, 'a', { number: 'A', kg: 1, hazard: 'explosive' }));
+  const share = await hawser.create(`http/unknown/${name.replace(/\W/g, '-')}`);
+  const [map, list] = [share.map('map'), share.list('list')];
+  await hawser.transact((tx) => {
+    for (const [key, box] of Object.entries({ a: BOX, b: { number: 'B' } })) {
+      map.put(tx, key, box);
+      list.append(tx, key, box);
+    }
+  });
 
-  await put(boxes.share, 'a', { number: 'A', kg: 2 });
+  for (const [kind, boxes] of Object.entries({ map, list })) {
+    const place = { share: share.name, collection: kind, kind, key: 'a' };
+    const { status, body } = await http('commit', { writes: writes.map((write) => ({ ...place, ...write })) });
 
-  expect(await hawser.transact((tx) => boxes.get(tx, 'a'))).toHaveProperty('hazard');
+    const isRefused = typeof result === 'string';
+    expect(status).toBe(isRefused ? 400 : 200);
+    expect(JSON.stringify(body)).toContain(isRefused ? result : 'committed');
+    expect(await hawser.transact((tx) => boxes.get(tx, 'a'))).toEqual(isRefused ? BOX : result);
+  }
+});
+
+test('a put that lacks a field which is newer than its condition is aborted, so that it is read again', async () => {
+  const { name: share } = await (await cluster.connect()).create('http/stale');
+  await put(share, 'a', BOX);
+  const place = { share, collection: 'boxes', key: 'a' };
+
+  const { status } = await http('commit', { if: [{ ...place, version: null }], writes: [{ ...place, value: SAFE }] });
+
+  expect(status).toBe(409);
+});
+
+test.for([
+  ['flat', { kg: 1 }, { kg: 2, hazard }],
+  ['nested', { lid: { colour: 'red' } }, { lid: { colour: 'blue', lock: 7 } }],
+] as const)('a put that races the arrival of a field never drops it: %s', async ([name, older, newer]) => {
+  const hawser = await cluster.connect();
+  const boxes = (await hawser.create(`http/race/${name}`)).map('boxes');
+
+  for (let round = 0; round < 40; round++) {
+    const key = `${round}`;
+    await put(boxes.share, key, older);
+    const [{ status }] = await Promise.all([put(boxes.share, key, newer), put(boxes.share, key, older)]);
+
+    expect(status).toBe(200);
+    expect(await hawser.transact((tx) => boxes.get(tx, key))).toEqual(newer);
+  }
 });

@@ -60,7 +60,10 @@ interface Action {
 
 const ACTIONS = {
   put: { make: ({ tx, map, box }, key) => map.put(tx, key, box), http: (key, value) => ({ key, value }) },
-  overwrite: { make: ({ tx, map, box }, key) => map.overwrite(tx, key, box), http: (key, value) => ({ key, value }) },
+  overwrite: {
+    make: ({ tx, map, box }, key) => map.overwrite(tx, key, box),
+    http: (key, value) => ({ op: 'overwrite', key, value }),
+  },
   delete: { make: ({ tx, map }, key) => map.delete(tx, key), http: (key) => ({ op: 'delete', key }) },
   setLid: { make: ({ tx, map, box }, key) => map.update(tx, key, { set: { lid: box.lid } }) },
   addKg: { make: ({ tx, map }, key) => map.update(tx, key, { add: { kg: 1 } }) },
@@ -156,6 +159,7 @@ const overHttp: Path = (share, program, cases) => {
     const body = JSON.stringify({ writes: forms.map((form) => ({ share, collection, ...form })) });
     const response = await fetch(`http://${cluster.addresses}/v1/commit`, { method: 'POST', body });
     const text = await response.text();
+    if (response.status === 400 && text.includes('would drop')) return 'refused';
     return { 200: 'committed', 409: 'aborted' }[response.status] ?? text;
   }
   return Promise.all(cases.map(play));
@@ -219,9 +223,14 @@ test.for(ROWS)(
       expect.soft(inThisClient[i], `TypeScript, ${reach}`).toEqual(expected);
       expect.soft(await resultsBy(`java-${reach}`, inJava(reach)), `Java, ${reach}`).toEqual(ofJava);
     }
-    // HTTP knows no types, so it guards no unknown fields.
+    // HTTP knows no types, so it guards only the fields that a put replaces. It refuses that before a leader finds a list's key absent.
+    const drops = (i: number) =>
+      program === 'older' &&
+      cases[i]!.writes.some(([action, key]) => /^(put|replaceInList)$/.test(action) && key === 'newer');
+    const isAlsoAborted = (i: number) => drops(i) && http[i]!.ending === 'refused' && expected[i]!.ending === 'aborted';
+    const ofHttp = expected.map((one, i) => (isAlsoAborted(i) ? { ...one, ending: 'refused' } : one));
     const isForHttp = (_: unknown, i: number) => http[i]!.ending !== 'impossible' && expected[i]!.ending !== 'refused';
-    expect.soft(http.filter(isForHttp), 'HTTP').toEqual(expected.filter(isForHttp));
+    expect.soft(http.filter(isForHttp), 'HTTP').toEqual(ofHttp.filter(isForHttp));
     expect(
       expected.filter(({ ending, stored }) => stored.length === 0 || (program === 'newer' && ending === 'refused')),
     ).toEqual([]);

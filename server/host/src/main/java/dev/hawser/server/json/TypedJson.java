@@ -50,7 +50,7 @@ public final class TypedJson {
     private static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     /** A map takes three levels of JSON, and the library reads a thousand. */
-    private static final int MAX_DEPTH = 200;
+    public static final int MAX_DEPTH = 200;
 
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
     private static final DateTimeFormatter WITH_OFFSET = new DateTimeFormatterBuilder()

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** One transaction that is given as conditions and writes. All of it is checked before anything is sent. */
@@ -32,8 +33,11 @@ final class CommitRequest {
 
     private static final int MAX_WRITES = 10_000;
 
+    private record Step(String share, BiConsumer<ShareWriter, GuardedPuts> action) {}
+
     private final TransactionOptions options;
-    private final List<Consumer<Transaction>> steps = new ArrayList<>();
+    private final List<Step> steps = new ArrayList<>();
+    private final List<JsonEntry> written = new ArrayList<>();
     private final NamedShares shares = new NamedShares();
 
     CommitRequest(Arguments body) {
@@ -49,8 +53,23 @@ final class CommitRequest {
 
     CompletableFuture<Answer> run(HawserClient hawser) {
         return shares.findAll(hawser)
-                .thenCompose(found -> hawser.runAsync(options, tx -> steps.forEach(step -> step.accept(tx))))
+                .thenCompose(found -> {
+                    var puts =
+                            new GuardedPuts(written.stream().map(this::objectOf).toList());
+                    return hawser.runAsync(options, tx -> takeSteps(tx, puts));
+                })
                 .thenApply(Answer::of);
+    }
+
+    private void takeSteps(Transaction tx, GuardedPuts puts) {
+        puts.startRun();
+        for (Step step : steps) {
+            ShareWriter share = Raw.writer(tx, shares.get(step.share()));
+            step.action().accept(share, puts);
+            if (share.hasFalseGuard()) {
+                puts.onFalseGuard();
+            }
+        }
     }
 
     private static void addAll(String name, List<Arguments> parts, Consumer<Arguments> add) {
@@ -82,8 +101,9 @@ final class CommitRequest {
         String operation = switch (write.text("kind", "map")) {
             case "counter" -> write.choice("op", "put", "add", "delete");
             case "queue" -> write.choice("op", "append");
-            case "list" -> write.choice("op", "put", "append", "delete");
-            default -> write.choice("op", "put", "delete");
+            case "list" -> write.choice("op", "put", "overwrite", "append", "delete");
+            case "set" -> write.choice("op", "put", "delete");
+            default -> write.choice("op", "put", "overwrite", "delete");
         };
         write.members().remove("op");
         JsonEntry entry =
@@ -93,10 +113,17 @@ final class CommitRequest {
             throw new IllegalArgumentException("\"collection\" is missing");
         }
         shares.addReferencesIn(entry.object());
+        written.add(entry);
         Key key = Objects.requireNonNull(entry.key());
         add(entry, new KeyTypeCheck(collection)::toWrite);
         if (collection.kind() == CollectionKind.LIST) {
             add(entry, share -> order(share, operation, collection, key));
+        }
+        if (operation.equals("put")
+                && collection.kind() != CollectionKind.COUNTER
+                && !collection.kind().isSet()) {
+            steps.add(new Step(entry.share(), (share, puts) -> puts.put(share, key, objectOf(entry))));
+            return;
         }
         add(
                 entry,
@@ -119,7 +146,7 @@ final class CommitRequest {
             share.write(new Write.Unplace(list.prefix(), element));
             return;
         }
-        boolean mustBeThere = operation.equals("put");
+        boolean mustBeThere = !operation.equals("append");
         List<Write> earlier = share.writesTo(key);
         if (earlier.isEmpty()) {
             share.guard(new Guard.Presence(key, mustBeThere));
@@ -137,6 +164,6 @@ final class CommitRequest {
 
     private void add(JsonEntry entry, Consumer<ShareWriter> step) {
         shares.add(entry.share());
-        steps.add(tx -> step.accept(Raw.writer(tx, shares.get(entry.share()))));
+        steps.add(new Step(entry.share(), (share, puts) -> step.accept(share)));
     }
 }
