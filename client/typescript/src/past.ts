@@ -25,7 +25,7 @@ const SHARES_AT_ONCE = 32;
 const END_OF_KEYS = '\xff';
 /** A moment that lies less far in the future is taken for the present. */
 const MAX_CLOCK_ERROR_MS = 60_000;
-/** Clocks that differ by less are not taken to contradict each other. */
+/** Clocks that differ by no more are not taken to contradict each other. */
 const SKEW_MS = 10_000;
 /** As the known version, this lets the answer leave out the shares, so that it does not need the directory. */
 const TIMES_ONLY = Number.MAX_SAFE_INTEGER;
@@ -157,43 +157,31 @@ export class Past {
 
   /**
    * Finds the cluster time at which the shares had every commit that was stamped by the moment. Where stamps do not rise, that takes in
-   * commits with later stamps too. So it rejects if the last has a stamp that the clocks before and after it both contradict.
+   * later ones. It rejects if one of those was stamped much later than a commit that takes it in, as nothing shows which clock was right.
    */
   async #timeAt(moment: Date): Promise<number> {
     const { time: end, laterAfter = end } = await this.#find(moment);
-    if (laterAfter >= end) return end;
-    const { latest, timeOfDayMicros } = await this.#present(TIMES_ONLY);
-    const momentMs = moment.getTime();
-    let [last, lastMs, highestMs, firstLater, isDoubtful] = [laterAfter, 0, 0, Infinity, false];
+    let [last, lastMs, firstLater, highestLaterMs] = [laterAfter, Infinity, Infinity, -Infinity];
+    let isAmbiguous = false;
     let previous = '';
-    const refuseIfContradicted = (nextOffsetMs = -Infinity) => {
-      const offsetMs = Math.max(nextOffsetMs, (Number(timeOfDayMicros) - latest) / 1000);
-      if (!isDoubtful || last / 1000 + offsetMs <= Math.max(momentMs, lastMs + SKEW_MS)) return;
-      throw new HawserError(
-        `${moment.toISOString()} is ambiguous, as a server's clock was behind. Give a cluster time: ${firstLater - 1} has no ` +
-          `commit that was stamped later, and ${last} has all that were stamped by then.`,
-      );
-    };
-    for (let position = after(laterAfter); !covers(position.commit, isDoubtful ? Math.max(end, latest) : end);) {
+    for (let position = after(laterAfter); !covers(position.commit, end);) {
       const page = await this.#page(position);
       for (const { record, commit } of readRecords(page.records)) {
         // Each group stamps its own part of a commit, and the first part's stamp is the commit's.
-        if (commit === previous) continue;
+        if (commit === previous || timeOf(commit) > end) continue;
         previous = commit;
         const [time, stampMs] = [timeOf(commit), readStamp(record).timeOfDay.getTime()];
-        if (time > end) {
-          if (!isDoubtful) return last;
-          refuseIfContradicted(stampMs - time / 1000);
-          continue;
-        }
-        highestMs = Math.max(highestMs, stampMs);
-        if (stampMs > momentMs) firstLater = Math.min(firstLater, time);
-        else [last, lastMs, isDoubtful] = [time, stampMs, firstLater < time && highestMs - stampMs > SKEW_MS];
+        if (stampMs <= moment.getTime()) [last, lastMs] = [time, time === last ? Math.min(lastMs, stampMs) : stampMs];
+        else [firstLater, highestLaterMs] = [Math.min(firstLater, time), Math.max(highestLaterMs, stampMs)];
+        isAmbiguous ||= time === last && highestLaterMs - lastMs > SKEW_MS;
       }
       position = page.through;
     }
-    refuseIfContradicted();
-    return last;
+    if (!isAmbiguous) return last;
+    throw new HawserError(
+      `${moment.toISOString()} is ambiguous, as a server's clock was wrong. Give a cluster time: ${firstLater - 1} has no ` +
+        `commit that was stamped later, and ${last} has all that were stamped by then.`,
+    );
   }
 
   async #page(position: HistoryPosition): Promise<Incoming<'feedPage'>> {

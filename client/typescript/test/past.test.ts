@@ -62,10 +62,14 @@ test('one early stamp adds no later commit to a moment', async () => {
   await expect(timeOf(102, 50, 103)).rejects.toThrow('is ambiguous');
 });
 
-test('any later stamp shows that a clock was behind, though the slowest leader still is', async () => {
-  const found = { kind: 'timeFound', time: 500, laterAfter: 300 };
-  const snapshotOf = (...seconds: number[]) => scripted(found, stamped(...seconds)).past.snapshotAt(new Date(196_000));
+test('a moment is refused by its own stamps, whatever the clocks did afterwards', async () => {
+  const snapshotOf = (time: number, ...seconds: number[]) =>
+    scripted({ kind: 'timeFound', time, laterAfter: 300 }, stamped(...seconds)).past.snapshotAt(new Date(196_000));
 
-  expect((await snapshotOf(235, 195, 197, 198)).time).toBe(500);
-  await expect(snapshotOf(235, 195, 197, 238)).rejects.toThrow('is ambiguous');
+  await expect(snapshotOf(500, 235, 195, 197, 198)).rejects.toThrow('is ambiguous');
+  await expect(snapshotOf(500, 235, 195, 197, 238)).rejects.toThrow('is ambiguous');
+  await expect(snapshotOf(600, 198, 150, 195, 197)).rejects.toThrow(
+    '399 has no commit that was stamped later, and 600',
+  );
+  expect((await snapshotOf(600, 150, 198, 195, 238)).time).toBe(600);
 });

@@ -209,7 +209,7 @@ public interface Hawser extends AutoCloseable {
      * @param pattern a share's name, in which each {@code *} stands for any run of characters. One of the token's grants must cover all of it
      * @throws NotRetainedException if the history does not reach back so far
      * @throws NoSuchShareException if the pattern is a name, and no share has had it since
-     * @throws HawserException if a clock that was far behind has made the moment ambiguous. It names the cluster times to choose from
+     * @throws HawserException if a clock that was far off has made the moment ambiguous. It names the cluster times to choose from
      */
     Snapshot snapshotAt(Instant timeOfDay, String pattern);
 

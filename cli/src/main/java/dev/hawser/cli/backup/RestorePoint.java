@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.client.feed.StampedMoment;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
@@ -86,10 +87,9 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                                     search.time));
         }
         if (search.secondTime != 0) {
-            throw new IllegalStateException(
-                    ("A server's clock went back, so %s has come more than once. Give --at cluster:%d for the first time, or"
-                                    + " --at cluster:%d for every commit that was stamped by then.")
-                            .formatted(at, search.time, search.secondTime));
+            throw cameTwice(at, search.time, search.secondTime);
+        } else if (search.stamps.isAmbiguous()) {
+            throw cameTwice(at, search.stamps.withNoLater(), search.stamps.withAll());
         }
         int nearest = first;
         for (int base : folder.bases().subSet(first, false, end.base(), true)) {
@@ -106,10 +106,18 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                 timeOfDay != null);
     }
 
+    private static IllegalStateException cameTwice(@Nullable TimeOption at, long firstTime, long lastTime) {
+        return new IllegalStateException(
+                ("A server's clock was wrong, so %s has come more than once. Give --at cluster:%d for the first time, or"
+                                + " --at cluster:%d for every commit that was stamped by then.")
+                        .formatted(at, firstTime, lastTime));
+    }
+
     /** Finds the last whole moment that is within two limits. */
     private static final class Search {
         private final long maxTime;
         private final long maxMicros;
+        final StampedMoment stamps;
         private long wanted;
         long time;
         long micros;
@@ -128,6 +136,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
             this.maxTime = maxTime;
             this.maxMicros = maxMicros;
             time = base.time();
+            stamps = new StampedMoment(maxMicros, time);
             wanted = maxMicros == Long.MAX_VALUE ? maxTime : time;
             micros = microsOf(base.takenAt());
             wholeAtMicros = micros;
@@ -139,6 +148,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
             long wholeTime = increment.through().wholeTime();
             for (HistoryRecord record : HistoryRecord.readAll(increment.records())) {
                 long stamp = record.stamp().timeOfDayMicros();
+                stamps.take(record.position().time(), stamp);
                 if (stamp <= maxMicros && isOver) {
                     secondTime = record.position().time();
                 } else if (stamp <= maxMicros && record.position().time() <= maxTime) {

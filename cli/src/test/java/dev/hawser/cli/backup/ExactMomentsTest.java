@@ -44,7 +44,9 @@ class ExactMomentsTest {
         assertThatThrownBy(() -> folder.at(100)).hasMessageContaining("reaches only as far as 1970-01-01T00:00:01Z");
 
         folder.addLog(2, 90, commit(99, 99), commit(101, 101), caughtUp(201));
-        assertThat(folder.at(100).time()).isEqualTo(Micros.ofSeconds(99));
+        assertThatThrownBy(() -> folder.at(100))
+                .hasMessageContainingAll("cluster:1999999 ", "cluster:99000000 for every");
+        assertThat(folder.at(200).time()).isEqualTo(Micros.ofSeconds(101));
     }
 
     @Test
@@ -52,6 +54,14 @@ class ExactMomentsTest {
         folder.addLog(1, 1, commit(10, 10), commit(100, 100), caughtUp(101), commit(102, 15), caughtUp(200));
 
         assertThatThrownBy(() -> folder.at(20)).hasMessageContainingAll("cluster:10000000 ", "cluster:102000000 ");
+    }
+
+    @Test
+    void soIsOneThatComesAgainWithinAMinute() throws IOException {
+        folder.addLog(1, 1, commit(10, 10), commit(45, 45), commit(50, 10), commit(55, 55), caughtUp(200));
+
+        assertThatThrownBy(() -> folder.at(20)).hasMessageContainingAll("cluster:44999999 ", "cluster:50000000 ");
+        assertThat(folder.at(46).time()).isEqualTo(Micros.ofSeconds(50));
     }
 
     @Test

@@ -88,12 +88,16 @@ public final class PastAudit {
                     .reduce((earlier, later) -> later)
                     .orElseThrow();
             long needed = last.time();
-            boolean mayBeRefused = commits.stream()
-                    .anyMatch(other -> other.time() <= needed
-                            && other.timeOfDay().isAfter(last.timeOfDay().plusSeconds(10)));
+            boolean isAmbiguous = isAmbiguous(commit.timeOfDay(), commits);
             long time = cluster.await(
                     MomentSearch.timeAt(commit.timeOfDay(), "*", run.hawser().feeds())
-                            .exceptionallyCompose(failure -> mayBeRefused
+                            .thenApply(found -> {
+                                Violation.require(
+                                        !isAmbiguous,
+                                        () -> commit.timeOfDay() + " is ambiguous, but is found at " + found);
+                                return found;
+                            })
+                            .exceptionallyCompose(failure -> isAmbiguous
                                             && failure.toString()
                                                     .contains(" and " + needed + " has all that were stamped")
                                     ? CompletableFuture.completedFuture(needed)
@@ -114,6 +118,22 @@ public final class PastAudit {
         }
         run.process().kill();
         taken.forEach(snapshot -> check((RawSnapshot) snapshot, commits));
+    }
+
+    private static boolean isAmbiguous(Instant moment, List<FeedCommit> commits) {
+        Map<Long, Instant> highestByTime = new TreeMap<>();
+        Instant highest = Instant.MIN;
+        for (FeedCommit commit : commits) {
+            highest = commit.timeOfDay().isAfter(highest) ? commit.timeOfDay() : highest;
+            highestByTime.put(commit.time(), highest);
+        }
+        return commits.stream()
+                .filter(commit -> !commit.timeOfDay().isAfter(moment))
+                .anyMatch(commit -> {
+                    Instant before = Objects.requireNonNull(highestByTime.get(commit.time()));
+                    return before.isAfter(moment)
+                            && before.isAfter(commit.timeOfDay().plusSeconds(10));
+                });
     }
 
     private static void check(RawSnapshot snapshot, List<FeedCommit> commits) {

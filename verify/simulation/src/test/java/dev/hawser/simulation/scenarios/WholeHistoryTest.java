@@ -273,8 +273,9 @@ class WholeHistoryTest extends FeedStory {
         assertThatThrownBy(() -> timeAt(client, before)).hasStackTraceContaining("does not reach back so far");
     }
 
-    @Test
-    void thePastBeforeTheEndOfARestoreIsRefused() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void thePastBeforeTheEndOfARestoreIsRefused(boolean clockGoesBack) {
         var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
         long patience = Micros.ofSeconds(10);
         cluster.awaitReady();
@@ -302,6 +303,12 @@ class WholeHistoryTest extends FeedStory {
         assertThat(cluster.await(Rewind.to(opened, "yard", feeds, tool.loop()), patience, "it is read")
                         .shares())
                 .containsExactly("yard");
+        if (clockGoesBack) {
+            cluster.servers().forEach(server -> server.shiftTimeOfDay(Micros.ofSeconds(-4)));
+            SimulatedClient writer = cluster.connect(List.of("yard"));
+            var moves = writer.share("yard").counter("moves");
+            cluster.await(writer.hawser().runAsync(tx -> moves.add(tx, 1)), patience, "it writes");
+        }
         List<CompletableFuture<?>> earlier = new ArrayList<>();
         moments.forEach(moment -> earlier.add(MomentSearch.timeAt(moment, "*", feeds)));
         earlier.add(Rewind.to(backupTime, "yard", feeds, tool.loop()));
@@ -408,9 +415,6 @@ class WholeHistoryTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md",
-            withExceptions = AssertionError.class)
     void aSlowLeaderOfAnotherGroupDoesNotEndTheRefusalForAQuietShare() {
         assertThat(askBesideASlowLeader(0)).hasStackTraceContaining("is ambiguous");
     }

@@ -65,10 +65,12 @@ record TimeFinder(
             }
         }
         long start = Math.max(wholeAfter, provenance.pastStart());
-        if (time >= start) {
+        if (laterAfter < start) {
+            // A commit before the start was stamped later. Only a clock that went back can have found a time after it.
+            answer.accept(new ToProcess.NotRetained(find.request(), start));
+        } else if (time >= start) {
             boolean takesTwo = wireVersion >= ToProcess.TimeFound.FIRST_VERSION_WITH_TWO_TIMES;
-            answer.accept(new ToProcess.TimeFound(
-                    find.request(), time, takesTwo ? Math.max(start, Math.min(time, laterAfter)) : time));
+            answer.accept(new ToProcess.TimeFound(find.request(), time, takesTwo ? Math.min(time, laterAfter) : time));
         } else if (time >= Math.max(wholeAfter, 2) && provenance.restoredAt() > 0) {
             findInQuietAfter(time);
         } else {
