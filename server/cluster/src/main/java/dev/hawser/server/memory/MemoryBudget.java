@@ -35,6 +35,10 @@ public final class MemoryBudget {
         this.limitBytes = limitBytes;
     }
 
+    public long limitBytes() {
+        return limitBytes.getAsLong();
+    }
+
     /** Takes room for a piece of work, if the holder may have it. Holders are told apart by {@code equals}. */
     public synchronized boolean tryTake(Object holder, long bytes) {
         return tryTake(holder, bytes, ROOM_LEFT_IN_OWN_SIZES * bytes);

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.frames.OldCopies;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
+import dev.hawser.server.gateway.lookup.LookupRoom;
 import dev.hawser.server.gateway.sessions.Lane;
 import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.gateway.turns.SeniorReaders;
@@ -64,6 +65,7 @@ public final class Gateway {
                 heap,
                 new MemoryBudget(heap::roomForWork),
                 new MemoryBudget(heap::roomForWork),
+                new LookupRoom(heap::roomForWork),
                 new MemoryBudget(heap::roomForOpenShares),
                 new SeniorReaders(),
                 new AtomicLong(),

@@ -158,6 +158,9 @@ public final class Exchange {
                     group,
                     Answer.of(
                             result -> {
+                                if (failed.get()) {
+                                    return;
+                                }
                                 results.put(group, result);
                                 if (results.size() == groups.size()) {
                                     answer.accept(List.copyOf(results.values()));
@@ -165,6 +168,8 @@ public final class Exchange {
                             },
                             problem -> {
                                 if (!failed.getAndSet(true)) {
+                                    // A question to a silent group would keep them for seconds.
+                                    results.clear();
                                     answer.fail(problem);
                                 }
                             }));

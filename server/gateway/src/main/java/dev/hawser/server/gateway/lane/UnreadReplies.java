@@ -5,6 +5,7 @@ import dev.hawser.server.memory.MemoryBudget;
 /** The replies that have piled up on one session's congested link. All but a few count against its identity's budget. */
 public final class UnreadReplies {
     private static final long FREE_BYTES = 256 << 10;
+    private static final int LEAST_REPLIES_IN_BUDGET = 4;
 
     private final MemoryBudget budget;
     private final Object holder;
@@ -18,9 +19,9 @@ public final class UnreadReplies {
         this.onTooMany = onTooMany;
     }
 
-    /** Counts more, and tells whether there was room. */
+    /** Counts more, and tells whether there was room. No reply is too large by itself, and the port counts its true size. */
     boolean tryAdd(long moreBytes) {
-        bytes += moreBytes;
+        bytes += Math.min(moreBytes, budget.limitBytes() / LEAST_REPLIES_IN_BUDGET);
         long dueBytes = bytes - FREE_BYTES - chargedBytes;
         if (dueBytes > 0 && !budget.tryTake(holder, dueBytes)) {
             onTooMany.run();

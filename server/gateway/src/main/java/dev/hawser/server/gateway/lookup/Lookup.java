@@ -22,7 +22,13 @@ import java.util.TreeMap;
  * One question to an index. Each group that has some of its shares says between which times its answer holds, and all are asked again until
  * their answers have a time in common. A group answers only for shares that it serves, so none that moves is missed or counted twice.
  */
-public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice value, Answer<List<Hit>> answer) {
+public record Lookup(
+        Fetches fetches,
+        Fetches.Reader reader,
+        LookupRoom.Claim room,
+        String name,
+        Slice value,
+        Answer<List<Hit>> answer) {
     private static final int MAX_TRIES = 16;
     private static final int MAX_QUOTED_CHARS = 100;
     private static final Problem TOO_BUSY = new Problem(
@@ -54,7 +60,7 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
 
     /** The groups end a move by themselves, and the directory may be down. So a lookup that is turned back asks them, and tries once more. */
     private Lookup followingMoves(Directory directory, IndexEntry index) {
-        return new Lookup(fetches, reader, name, value, Answer.of(answer::accept, problem -> {
+        return new Lookup(fetches, reader, room, name, value, Answer.of(answer::accept, problem -> {
             Map<Integer, ShareEntry> shares = new TreeMap<>();
             index.sharesAmong(directory.shares()).forEach(share -> shares.put(share.id(), share));
             List<Integer> moving = shares.values().stream()
@@ -97,6 +103,7 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
 
     private void ask(
             Directory directory, IndexEntry index, Map<Integer, List<Integer>> sharesByGroup, long time, int tries) {
+        room.giveBack();
         Exchange.<ToHistory.Holders>askEach(
                 List.copyOf(sharesByGroup.keySet()),
                 (group, result) -> fetches.askLeader(
@@ -134,7 +141,12 @@ public record Lookup(Fetches fetches, Fetches.Reader reader, String name, Slice 
     private void take(ToHistory reply, Answer<ToHistory.Holders> result) {
         if (reply instanceof ToHistory.Holders holders) {
             reader.onRead(holders.bookmark());
-            result.accept(holders);
+            Problem lack = room.add(holders.hits());
+            if (lack == null) {
+                result.accept(holders);
+            } else {
+                result.fail(lack);
+            }
         } else {
             result.fail(((ToHistory.Unreadable) reply).problem());
         }

@@ -23,6 +23,7 @@ import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.Lateness;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
+import dev.hawser.server.gateway.lookup.LookupRoom;
 import dev.hawser.server.gateway.turns.SeniorReaders;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.Heap;
@@ -82,6 +83,7 @@ public final class Lane {
             Heap heap,
             MemoryBudget replies,
             MemoryBudget pages,
+            LookupRoom lookups,
             MemoryBudget openShares,
             SeniorReaders seniorReaders,
             AtomicLong sessionNumbers,
@@ -119,6 +121,7 @@ public final class Lane {
                 new FullHeaps(shared.heap, paths.liveness()),
                 shared.replies,
                 shared.pages,
+                shared.lookups,
                 shared.openShares,
                 new Origins(loop),
                 new Referrals(loop, shared.catalog, shared.loads, paths.silence()),

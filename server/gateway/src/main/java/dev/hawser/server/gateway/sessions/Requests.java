@@ -28,6 +28,7 @@ import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.history.FeedRequests;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lookup.Lookup;
+import dev.hawser.server.gateway.lookup.LookupRoom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -106,7 +107,7 @@ final class Requests {
         } else if (message instanceof ToGateway.Fetch fetch) {
             fetch(fetch, bytes + (fetch.selection().limit() == 1 ? Found.MAX_BYTES : Extract.FULL_BYTES));
         } else if (message instanceof ToGateway.Find find) {
-            find(find, bytes + Extract.FULL_BYTES);
+            find(find, bytes + LookupRoom.RESERVED_BYTES);
         } else if (message instanceof ToGateway.Keep keep) {
             keep(keep, bytes);
         } else if (message instanceof ToGateway.ReadFeed read) {
@@ -366,7 +367,17 @@ final class Requests {
         if (admit(find.request(), bytes, problem)) {
             Answer<List<Hit>> reply =
                     answer(find.request(), bytes, hits -> caller.send(new ToProcess.Hits(find.request(), hits)));
-            new Lookup(services.fetches(), caller, find.index(), find.value(), reply).start();
+            LookupRoom.Claim room = services.lookups().newClaim();
+            Answer<List<Hit>> ending = Answer.of(
+                    hits -> {
+                        room.close();
+                        reply.accept(hits);
+                    },
+                    why -> {
+                        room.close();
+                        reply.fail(why);
+                    });
+            new Lookup(services.fetches(), caller, room, find.index(), find.value(), ending).start();
         }
     }
 

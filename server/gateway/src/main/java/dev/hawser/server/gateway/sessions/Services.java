@@ -22,6 +22,7 @@ import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.gateway.lookup.Fetches;
+import dev.hawser.server.gateway.lookup.LookupRoom;
 import dev.hawser.server.gateway.turns.Turns;
 import dev.hawser.server.memory.MemoryBudget;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ record Services(
         FullHeaps fullHeaps,
         MemoryBudget replies,
         MemoryBudget pages,
+        LookupRoom lookups,
         MemoryBudget openShares,
         Origins origins,
         Referrals referrals,
