@@ -24,6 +24,8 @@ import { encodeContent } from './values/values.js';
 import type { ReadContext } from './view/snapshot.js';
 import { LiveQuery } from './watch/live-query.js';
 
+const LOOK_AGAIN_MS = 1000;
+
 const HawserContext = createContext<Hawser | undefined>(undefined);
 
 export interface HawserProviderProps extends ConnectOptions {
@@ -157,6 +159,8 @@ export function usePresence<K, V>(
       if (!isWanted || hawser.state === 'closed') return;
       hawser
         .transact((tx) => isWanted && lease.tryAcquire(tx, value))
+        // An entry may come and go between two renders. If a render does see it, this effect has ended by then.
+        .then(() => isHeld || setTimeout(acquire, LOOK_AGAIN_MS))
         .catch((failure: unknown) => {
           console.warn('A Hawser presence could not be shown, and is tried again.', failure);
           setTimeout(acquire, ttlMs);

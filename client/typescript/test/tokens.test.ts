@@ -1,6 +1,6 @@
 import { readFileSync } from 'node:fs';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { WebSocket } from 'ws';
 import { Hawser, type TokenSource } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
@@ -58,6 +58,48 @@ test('one session outlives its first token if that is renewed, and ends if it is
 
   expect(await fixed.tryTransact((tx) => lifts.add(tx, 1))).toMatchObject({ status: 'refused', reason: 'denied' });
   await renewing.transact((tx) => lifts.add(tx, 1));
+  expect(dials).toBe(1);
+});
+
+// journal/bugs/a-hidden-tab-lets-its-token-expire.md
+test('a page whose timer has stopped goes on asking for tokens', async () => {
+  vi.useFakeTimers({ toFake: ['setInterval'] });
+  onTestFinished(() => void vi.useRealTimers());
+  const token = await cluster.ask('token crane 10 write:*');
+  const source = vi.fn(() => token);
+  const hidden = await connectWith(source);
+  vi.useRealTimers();
+  await hidden.create('hidden');
+
+  await expect.poll(() => source.mock.calls.length, { timeout: 20_000 }).toBeGreaterThan(1);
+});
+
+// journal/bugs/a-renewal-waits-behind-an-upload.md
+test.fails('a session outlives a token that expires during an upload', async () => {
+  const ca = readFileSync(await cluster.ask('authority'));
+  const next = await cluster.ask('token crane 600 write:*');
+  await (await connectWith(next)).create('upload');
+  let token = await cluster.ask('token crane 4 write:*');
+  const expiry = sleep(5000, 'expired');
+  let dials = 0;
+  // A large packet trickles out until the token has expired, and later ones wait behind it.
+  const openSocket = (url: string) => {
+    const socket = new WebSocket(url, { ca });
+    const send = socket.send.bind(socket);
+    const trickle = async (packet: Uint8Array) => {
+      for (; packet.length > 10_000 && !(await Promise.race([expiry, sleep(100)])); packet = packet.subarray(10_000))
+        send(packet.subarray(0, 10_000), { fin: false });
+      send(packet);
+    };
+    let sent = Promise.resolve();
+    dials++;
+    return Object.assign(socket, { send: (packet: Uint8Array) => void (sent = sent.then(() => trickle(packet))) });
+  };
+  const hawser = await cluster.connect({ token: () => token, openSocket }, `wss://${cluster.addresses}`);
+  const plans = (await hawser.open('upload')).map('plans');
+
+  await hawser.transact((tx) => ((token = next), plans.put(tx, 'a', 'x'.repeat(900_000))));
+
   expect(dials).toBe(1);
 });
 

@@ -423,6 +423,8 @@ export class Connection {
   }
 
   #probe(): void {
+    // A hidden page has hardly any ticks, but its messages still cause probes.
+    this.tokens.refreshIfDue();
     if (this.#sessionToken !== this.tokens.current) {
       this.#sessionToken = this.tokens.current;
       this.send({ kind: 'renew', token: this.#sessionToken });
@@ -540,6 +542,7 @@ export class Connection {
     this.#session = undefined;
     this.bookmarks.onMainSessionEnded();
     this.#redial = setTimeout(() => this.#dial(), pauseMs);
+    this.tokens.refreshIfDue();
     this.listener.onSessionLost();
   }
 

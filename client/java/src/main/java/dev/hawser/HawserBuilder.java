@@ -118,7 +118,8 @@ public final class HawserBuilder {
      * Sets where the bodies of asynchronous transactions run, where futures complete, and where busy shares' copies are
      * compacted, which takes a few milliseconds at a time. The default is a pool of the library's own, with a
      * thread for each core and more in place of those that block. Do not share one of your own with watchers that may block. {@code
-     * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief.
+     * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief. A transaction that
+     * still waits for the executor a second after its deadline is ended on a thread of the library's.
      */
     public HawserBuilder executor(Executor executor) {
         this.executor = Objects.requireNonNull(executor);

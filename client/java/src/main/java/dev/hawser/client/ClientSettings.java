@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param token gives the empty string if the application set none
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
  * @param executor runs the bodies of asynchronous transactions, and completes futures
- * @param tokenExecutor asks for tokens, which must go on whatever holds the other up
+ * @param spareExecutor asks for tokens and ends overdue calls, which must go on whatever holds the other up
  * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
  * @param takesShortcuts whether turns on hot keys are asked for at once, and through their leaders' servers
  * @param operator whether sessions are an operator's
@@ -28,7 +28,7 @@ public record ClientSettings(
         boolean tls,
         @Nullable Path trustedCertificates,
         Executor executor,
-        Executor tokenExecutor,
+        Executor spareExecutor,
         boolean learnsGateways,
         boolean takesShortcuts,
         boolean operator,
@@ -51,7 +51,7 @@ public record ClientSettings(
                 tls,
                 trustedCertificates,
                 wrap.apply(executor),
-                wrap.apply(tokenExecutor),
+                wrap.apply(spareExecutor),
                 learnsGateways,
                 takesShortcuts,
                 operator,

@@ -289,6 +289,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         watchers.onTick();
         views.onTick();
         leases.onTick();
+        bodies.onTick();
     }
 
     @Override

@@ -3,6 +3,8 @@ package dev.hawser.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Outcome;
+import dev.hawser.kernel.commit.Denial;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,6 +25,33 @@ class BusyExecutorTest extends ClientStory {
 
         assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("TOO_LATE", "executor");
         assertThat(runs).hasValue(0);
+    }
+
+    @Test
+    void aCallEndsSoonAfterItsDeadlineThoughItsBodyStillWaitsForAThread() {
+        executor = backlog::add;
+        spareExecutor = Runnable::run;
+        var runs = new AtomicInteger();
+        var call = client.runAsync(tx -> runs.incrementAndGet());
+
+        loop.passMillis(12_000);
+
+        assertThatThrownBy(() -> done(call).orThrow()).hasMessageContainingAll("TOO_LATE", "executor");
+        backlog.remove().run();
+        assertThat(runs).hasValue(0);
+    }
+
+    @Test
+    void soDoesOneWhoseOutcomeWaitsForAThread() {
+        var call = client.runAsync(tx -> write(tx, "yard", "a", "x"));
+        var attempt = submitted();
+        executor = backlog::add;
+        spareExecutor = Runnable::run;
+        deny(attempt, Denial.Reason.FENCED, 7);
+
+        loop.passMillis(12_000);
+
+        assertThat(done(call)).isInstanceOf(Outcome.Aborted.class);
     }
 
     @Test

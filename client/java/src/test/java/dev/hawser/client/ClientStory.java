@@ -42,6 +42,7 @@ abstract class ClientStory {
     final ScriptedGateway gateway = new ScriptedGateway(loop);
     String token = "";
     Executor executor = loop;
+    Executor spareExecutor = task -> executor.execute(task);
     HawserClient client;
     Share yard;
     Share berth;
@@ -69,7 +70,7 @@ abstract class ClientStory {
                 false,
                 null,
                 task -> executor.execute(task),
-                task -> executor.execute(task),
+                task -> spareExecutor.execute(task),
                 learnsGateways,
                 true,
                 false,

@@ -68,7 +68,7 @@ public final class Connection {
             failures.onState(state);
             listener.onState(state);
         });
-        tokens = new Tokens(settings.token(), settings.tokenExecutor(), loop);
+        tokens = new Tokens(settings.token(), settings.spareExecutor(), loop);
         redial = new Alarm(loop, this::dial);
     }
 
