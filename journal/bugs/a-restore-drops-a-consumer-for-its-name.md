@@ -1,8 +1,8 @@
 # A restore leaves out an application's consumer that is named like a backup's
 
-Reports: none. Harm: wrong answer. State: fixed.
+Reports: a-restore-drops-a-consumer-named-like-a-backup. Harm: wrong answer. State: fixed.
 
-**Found by** a reading of the code, for names that the tools take for their own.
+**Found by** a reading of the code, and by the tester of the operator's tools.
 
 **How it showed.** The consumer `backup/20270109` was missing from the restored cluster, so it started anew and was not told of the gap.
 

@@ -135,6 +135,18 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void eachFolderHasOneConsumerThoughAnotherHasItsPath() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            following(cluster, () -> {});
+            Files.move(folder, folder.resolveSibling("another machine"));
+            following(cluster, () -> {});
+            following(cluster, () -> {});
+
+            assertThat(cluster.connect().consumers()).hasSize(2);
+        }
+    }
+
+    @Test
     void sharesAreRestoredBesideTheLiveOnesAndReferToEachOther() throws Exception {
         try (var cluster = TestCluster.start(1)) {
             Hawser hawser = cluster.connect();

@@ -5,8 +5,10 @@ import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -15,6 +17,7 @@ import java.util.Locale;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -41,6 +44,15 @@ record BackupFolder(Path path) {
      * @param fault what has kept it from going on, other than a last record that was still being written
      */
     record End(int base, HistoryPosition position, @Nullable String fault) {}
+
+    /** Returns a random text that tells it from other folders, and draws that the first time. A restore does not need it. */
+    String id() throws IOException {
+        Path file = path.resolve("id");
+        if (!Files.exists(file) || Files.size(file) == 0) {
+            Files.writeString(file, UUID.randomUUID() + "\n", StandardOpenOption.CREATE, StandardOpenOption.SYNC);
+        }
+        return Files.readString(file, StandardCharsets.ISO_8859_1).strip();
+    }
 
     Path base(int number) {
         return path.resolve(String.format(Locale.ROOT, "%08d.backup", number));

@@ -179,11 +179,11 @@ final class Follower implements AutoCloseable {
             return;
         }
         // The cluster needs the consumer only to warn when the backup falls behind.
-        String id =
-                HexFormat.of().toHexDigits(folder.path().toRealPath().toString().hashCode());
-        String consumer = CONSUMER_PREFIX + id;
+        String path = folder.path().toRealPath().toString();
+        // A copy of the folder has its id, and a folder on another machine may have its path.
+        String consumer = CONSUMER_PREFIX + HexFormat.of().toHexDigits((path + folder.id()).hashCode());
         Feed progress = hawser.feed(consumer, "*", Feed.Start.NOW);
-        hawser.removeConsumer(FORMER_CONSUMER_PREFIX + id);
+        hawser.removeConsumer(FORMER_CONSUMER_PREFIX + HexFormat.of().toHexDigits(path.hashCode()));
         report.accept("Following the cluster from cluster time %d, as the consumer '%s'."
                 .formatted(position.time(), consumer));
 
