@@ -14,6 +14,8 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 A header is also known by any name that the command looks for: `share`, `key`, or a column in `--share`, `--collection` or `--type`. An import with no option at all needs the column `share`, so both kinds of table now import in that way. Only in the first column does `share` prove nothing, as the title `Share,yard/A` has it there.
 
+In a table with semicolons, `24,512` beside `12,19` needs no option either. `53.551` in its place is still refused, as it may be a weight with grouped digits or a latitude that another program wrote.
+
 **Cost.** Such tonnes, which 0.4.0 read as numbers, need `--decimal-mark` to become numbers.
 
 **Why no fix exists for the rest.** What is left is a table of which the command is told only the share. `Line,20,40,45` above `North,120,310,8` differs from a table without a header, which begins with `East,20,40,45`, only in the meaning of one word. A reader that takes the first [drops an entry of the second](an-import-takes-a-header-for-a-row.md), and names its fields wrongly. So one of them must be refused, and a refusal stores nothing. The same holds for a table of nothing but words and codes with an early empty row, which is the same as one with a block of titles. Values further down prove nothing either, as a true header is just such a row of words above values.

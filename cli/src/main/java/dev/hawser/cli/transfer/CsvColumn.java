@@ -79,6 +79,7 @@ final class CsvColumn {
     private final Map<DecimalMark, Cell> proofs = new EnumMap<>(DecimalMark.class);
 
     private @Nullable Cell ambiguous;
+    private boolean hasAmbiguousPoint;
 
     /** The marks with which it has a cell such as 1.10, whose last zero a float would lose. */
     private final Set<DecimalMark> paddedWith = EnumSet.noneOf(DecimalMark.class);
@@ -183,8 +184,9 @@ final class CsvColumn {
         observePadding(cell, DecimalMark.COMMA, withComma);
         if (withPoint == null || withComma == null) {
             proofs.putIfAbsent(withPoint != null ? DecimalMark.POINT : DecimalMark.COMMA, cell);
-        } else if (ambiguous == null && withPoint.compareTo(withComma) != 0) {
-            ambiguous = cell;
+        } else if (withPoint.compareTo(withComma) != 0) {
+            ambiguous = Objects.requireNonNullElse(ambiguous, cell);
+            hasAmbiguousPoint |= cell.text.contains(".");
         }
         return true;
     }
@@ -247,7 +249,10 @@ final class CsvColumn {
         // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
         boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
         if (proofs.isEmpty()) {
-            if (ambiguous != null && !hasPoints) {
+            // Such a table groups no digits by commas. But a point in it may be another program's decimal mark.
+            if (!isSeparatedByCommas && !hasAmbiguousPoint && inTable.keySet().equals(Set.of(DecimalMark.COMMA))) {
+                return DecimalMark.COMMA;
+            } else if (ambiguous != null && !hasPoints) {
                 String advice =
                         "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark ,"
                                 .formatted(ambiguous.text, name);
