@@ -1,8 +1,6 @@
 # A recovery fills the disks with history that was given up
 
-Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: partly fixed.
-
-**For users.** `recover install` runs out of space if the history that a consumer has not acknowledged does not fit the disk.
+Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: fixed.
 
 **Found by** the tester of the fixes to operations.
 
@@ -12,6 +10,8 @@ Reports: a-recovery-fills-the-disks-with-history. Harm: crash. State: partly fix
 
 **Fix.** The recovered file names the earliest consumer's time. While less than 128 MB are free, `install` gives up the oldest history up to there.
 
-**Cost.** It never gives up what a consumer has not acknowledged, as no other store can be asked. If that does not fit, the disk must be enlarged and `install` repeated.
+**Second fix.** That still wrote all unread history to a small disk, though other stores had room. A sealed file now tells of its disk's room, and the recovered file names the stores that have enough. Those leave nothing out, and a group's other stores rely on them, as they do while they run. If what must be written cannot fit, `install` refuses before it changes anything, and says how much it needs.
 
-**Test.** `FullDisksTest.soDoesARecovery`. `soDoesARecoveryOfWhatOthersKeepForAConsumer` is the expected failure for the remainder: a store that used 51 MB of its 63 MB needs 76 MB after `install`, though the two others have room for that history.
+**Cost.** If no store of a group has room, the operator must make some, as the last copy of unread commits is never given up. The check refuses only what is sure not to fit, so a disk within a few segments of the limit can still fill. `install` can then be repeated.
+
+**Test.** `FullDisksTest.soDoesARecovery`, `soDoesARecoveryOfWhatOthersKeepForAConsumer`, which was the expected failure, and `RecoveredHistoryTest.anInstallationThatCannotFitChangesNothing`.

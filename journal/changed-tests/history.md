@@ -32,3 +32,5 @@ This was the third such straggler, so the judge no longer needs a quiet cluster 
 `FatesTest` lists consumers as restored, and two tests of `ContinuousBackupTest` have gained assertions on them.
 
 `KeptHistoryTest.aRemovalAfterARecoveryWaitsForTheHistoryThatWasOnItsWay` was meant to start the former holders 20 s late, but the installation had already started them. It now kills them first. Its assertions are the same, and it passed with no change to the product.
+
+`FullDisksTest.soDoesARecoveryOfWhatOthersKeepForAConsumer` is no longer expected to fail, and also demands that the consumer gets every commit.

@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.server.recovery.SealedFolder;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -49,7 +51,8 @@ final class BuildCommand extends PrintingCommand {
             names = "--accept-data-loss",
             paramLabel = "GROUP",
             split = ",",
-            description = "Go on though these groups may lack commits. They must be those that the report names.")
+            description =
+                    "Go on though these groups may lack commits or history. They must be those that the report names.")
     private @Nullable Set<Integer> accepted;
 
     @Option(names = "--without", paramLabel = "ID", split = ",", description = "Servers that will not be replaced.")
@@ -80,9 +83,10 @@ final class BuildCommand extends PrintingCommand {
             }
             var rebuild = new Rebuild(folders, out.archive(), Micros.ofMillis(System.currentTimeMillis()));
             List<Member> members = members(rebuild.directory().layout());
-            out().print(new ReportText(rebuild));
+            LeftHistory left = rebuild.historyLeftBy(members);
+            out().print(new ReportText(rebuild, left));
             out().flush();
-            if (!isAccepted(rebuild.losses())) {
+            if (!isAccepted(rebuild.losses(), left)) {
                 return LOSS_NOT_ACCEPTED;
             }
             long cluster = new SecureRandom().nextLong(1, Long.MAX_VALUE);
@@ -110,14 +114,18 @@ final class BuildCommand extends PrintingCommand {
         };
     }
 
-    private boolean isAccepted(Losses losses) {
-        if (losses.isEmpty() || Set.copyOf(losses.groupNumbers()).equals(accepted)) {
+    private boolean isAccepted(Losses losses, LeftHistory left) {
+        Set<Integer> groups = new TreeSet<>(losses.groupNumbers());
+        groups.addAll(left.groupsOfDroppedServers());
+        if (groups.isEmpty() || groups.equals(accepted)) {
             return true;
         }
         out().printf(
-                        "%nNothing was written. Add the sealed folder of any other server that survives. If there is none, restore a"
-                                + " backup, or accept this loss by adding%n  --accept-data-loss %s%n",
-                        losses.groupNumbers().stream().map(String::valueOf).collect(Collectors.joining(",")));
+                        "%nNothing was written. %s, or accept this loss by adding%n  --accept-data-loss %s%n",
+                        losses.isEmpty()
+                                ? "Keep those servers, and run 'hawser remove' for them once the new cluster serves"
+                                : "Add the sealed folder of any other server that survives. If there is none, restore a backup",
+                        groups.stream().map(String::valueOf).collect(Collectors.joining(",")));
         return false;
     }
 

@@ -3,13 +3,14 @@ package dev.hawser.cli.recover;
 import dev.hawser.TransactionId;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.server.store.safety.OfflineVotes.Unshared;
 import java.util.List;
 
 /** What a recovery keeps and what it may lose, for people. No list in it is cut short, as the operator has no other. */
-record ReportText(Rebuild rebuild) {
+record ReportText(Rebuild rebuild, LeftHistory left) {
     @Override
     public String toString() {
         Directory directory = rebuild.directory();
@@ -21,8 +22,9 @@ record ReportText(Rebuild rebuild) {
                         rebuild.objectCount(),
                         directory.shares().count()));
         if (losses.isEmpty()) {
-            return text.append("Nothing is lost. A sound majority of every group's voters is sealed.%n".formatted())
-                    .toString();
+            text.append("%s is lost. A sound majority of every group's voters is sealed.%n"
+                    .formatted(left.isEmpty() ? "Nothing" : "No commit"));
+            return text.append(describeHistory()).toString();
         }
         text.append("CONFIRMED COMMITS MAY BE LOST.%n".formatted());
         losses.groups().forEach(group -> text.append(describe(group)));
@@ -61,7 +63,33 @@ record ReportText(Rebuild rebuild) {
                                     Math.min(Losses.completeThrough(losses.groups()), rebuild.lastTime()),
                                     rebuild.lastTime()));
         }
+        return text.append(describeHistory()).toString();
+    }
+
+    private String describeHistory() {
+        var text = new StringBuilder();
+        section(
+                text,
+                "HISTORY IS LEFT BEHIND, so consumers and reads of the past may meet a gap",
+                left.parts().stream().map(ReportText::describeLeft).toList());
+        if (!left.unsealed().isEmpty()) {
+            text.append(
+                    "%nThe history is whole after cluster time %d. Servers %s are not sealed, and may have earlier history.%n"
+                            .formatted(left.wholeAfter(), left.unsealed()));
+        }
         return text.toString();
+    }
+
+    private static String describeLeft(LeftHistory.Part part) {
+        return "Server %d has history of group %d, between cluster times %d and %d, that the new cluster will lack: %s"
+                .formatted(
+                        part.server(),
+                        part.group(),
+                        part.afterTime(),
+                        part.throughTime(),
+                        part.isServerDropped()
+                                ? "--without names that server"
+                                : "no log shows that it led to the recovered shares");
     }
 
     private String describe(Losses.Group group) {

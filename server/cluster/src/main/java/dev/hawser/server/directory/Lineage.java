@@ -19,6 +19,9 @@ public record Lineage(long history, List<Long> leaps) {
      */
     public static final long LEAP_MICROS = Micros.ofSeconds(365 * 24 * 3_600);
 
+    /** A recovery uses no more time than this after its leap, a microsecond for each commit that it decides. */
+    private static final long RECOVERY_MICROS = Micros.ofSeconds(10);
+
     public static Lineage of(Directory directory) {
         Succession succession = directory.provenance().succession();
         return succession == null || succession.lineage() == null
@@ -29,6 +32,16 @@ public record Lineage(long history, List<Long> leaps) {
     Lineage recoveredAt(long startTime) {
         return new Lineage(
                 history, Stream.concat(leaps.stream(), Stream.of(startTime)).toList());
+    }
+
+    /** Tells whether a recovery may have used some of the times after the first, through the second. */
+    public boolean hasRecoveryIn(long after, long through) {
+        return leaps.stream().anyMatch(leap -> leap <= through && after < leap + RECOVERY_MICROS);
+    }
+
+    /** Tells whether a hole between these times is just the one microsecond that a recovery leaves out, to tell of its loss. */
+    public boolean marksLoss(long after, long through) {
+        return through - 1 == after && hasRecoveryIn(after, through);
     }
 
     /** Returns for how long the clusters have run between two of their times, or 0 if the first is the later. */

@@ -2,7 +2,10 @@ package dev.hawser.server.peers;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.server.directory.Lineage;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What one store has of one group's history. All stores number a group's blocks alike. {@link GroupCoverage} draws the conclusions.
@@ -39,6 +42,21 @@ public record Coverage(int group, List<Span> spans, List<Hole> wanted, long repl
     /** Returns the time after which it has no hole, or the highest of all if it has nothing. */
     public long wholeAfter() {
         return spans.isEmpty() ? Long.MAX_VALUE : spans.get(spans.size() - 1).startTime;
+    }
+
+    /** Does the same, but passes over the marks of recoveries, which stand for no commit that any store has. */
+    public long keptAfter(Lineage lineage) {
+        return afterTrueHoles(spans, lineage)
+                .reduce((earlier, later) -> later)
+                .map(Span::startTime)
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** Leaves out the spans that only a recovery's mark parts from the one before. */
+    static Stream<Span> afterTrueHoles(List<Span> spans, Lineage lineage) {
+        return IntStream.range(0, spans.size())
+                .filter(i -> i == 0 || !lineage.marksLoss(spans.get(i - 1).settled, spans.get(i).startTime))
+                .mapToObj(spans::get);
     }
 
     /** Returns the sequence number of its last block, or 0. */

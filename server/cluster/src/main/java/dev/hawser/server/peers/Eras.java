@@ -66,6 +66,18 @@ public record Eras(List<Era> all) {
         return 0;
     }
 
+    /** Returns the index through which two histories, each with its last index, are sure to agree, or 0. */
+    public long agreeThrough(long lastIndex, Eras other, long othersLastIndex) {
+        for (int i = all.size() - 1; i >= 0; i--) {
+            long id = all.get(i).id;
+            long othersEnd = id == 0 ? 0 : other.endOf(id, othersLastIndex);
+            if (othersEnd > 0) {
+                return Math.min(othersEnd, endOf(id, lastIndex));
+            }
+        }
+        return 0;
+    }
+
     public void write(ByteWriter out) {
         out.writeList(all, (Era era, ByteWriter list) -> list.writeLong(era.id).writeVarint(era.firstIndex));
     }

@@ -1,6 +1,7 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.Coverage.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -121,11 +122,11 @@ public final class GroupCoverage {
     }
 
     /**
-     * Returns a time such that a reader from before it is sure to miss commits. A hole counts only if every holder had passed it when it
+     * Returns a time such that a reader from before it is sure to miss commits that the shares have. A hole counts only if every holder had passed it when it
      * answered, as all but one may have given it up.
      */
-    public long lostBefore() {
-        return joined.stream()
+    public long lostBefore(Lineage lineage) {
+        return Coverage.afterTrueHoles(joined, lineage)
                 .filter(span -> haveAllReplayed(span.after()))
                 .mapToLong(Span::startTime)
                 .max()

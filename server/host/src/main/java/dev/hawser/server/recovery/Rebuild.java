@@ -16,6 +16,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.Progress;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.history.CarriedHistory;
+import dev.hawser.server.store.history.HeldBlocks;
 import dev.hawser.server.store.history.OfflineHistory;
 import dev.hawser.server.store.safety.OfflineGroup;
 import dev.hawser.server.store.safety.OfflineShares;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -52,10 +54,9 @@ public final class Rebuild {
     private final Archive.Writer writer;
     private final long historySection;
 
-    /** The groups whose history has been extended from logs that their state does not come from. */
-    private final List<Integer> extended = new ArrayList<>();
-
-    private long afterEarlierHistory;
+    private final List<HeldBlocks> replayed = new ArrayList<>();
+    private final List<CarriedHistory.Kept> kept = new ArrayList<>();
+    private long afterRetiredGroups;
     private long lastTime;
     private @Nullable Losses losses;
 
@@ -69,38 +70,49 @@ public final class Rebuild {
         try {
             long wholeSection = writer.add(pieces -> {
                 var history = new OfflineHistory(pieces, timeOfDayMicros);
-                recordEarlierHistory(history);
-                afterEarlierHistory = writer.offset();
+                recordEarlierHistory(history, true);
+                afterRetiredGroups = writer.offset();
+                List<HeldBlocks> ofRetiredGroups = history.takeRecorded();
+                recordEarlierHistory(history, false);
                 rebuildGroups(history);
+                replayed.addAll(history.takeRecorded());
+                replayed.addAll(trustsRetiredLogs() ? ofRetiredGroups : List.of());
             });
-            // Some losses show only after the replay. Another log may then be from a fork, and its terms cannot tell.
-            historySection = isAnyDoubted(extended) ? afterEarlierHistory : wholeSection;
+            historySection = trustsRetiredLogs() ? wholeSection : afterRetiredGroups;
+            for (Map.Entry<Integer, OfflineGroup> group : withRetired().entrySet()) {
+                chooseFiles(group.getKey(), group.getValue());
+            }
         } catch (UncheckedIOException failure) {
             throw new IOException(failure.getMessage(), failure);
         }
+    }
+
+    /** After a loss, a retired group's best log may be of another history than its final state. */
+    private boolean trustsRetiredLogs() {
+        return !doubts.containsKey(Merges.SURVIVOR);
     }
 
     /**
      * Records what other logs have from before the best one's checkpoint. No store's files may have that, if the best store has caught up by
      * this checkpoint and the others have lost power. It comes first, so that its states are garbage when the memory is needed.
      */
-    private void recordEarlierHistory(OfflineHistory history) throws IOException {
+    private void recordEarlierHistory(OfflineHistory history, boolean ofRetiredGroups) throws IOException {
         for (int number = 1; number <= directory().layout().highestGroup(); number++) {
             GroupEntry entry = directory().layout().group(number);
             var replicas = new Survivors(number, folders);
-            // A retired group's final state comes from the survivor's log, which has none of its history.
-            boolean isRetired = directory().layout().isRetired(number);
             long end;
-            if (replicas.doubts(entry).isEmpty()) {
-                end = isRetired ? replicas.last().index() : replicas.firstReplayedIndex() - 1;
-            } else if (isRetired) {
+            if (directory().layout().isRetired(number) != ofRetiredGroups) {
+                continue;
+            } else if (!ofRetiredGroups) {
+                end = replicas.firstReplayedIndex() - 1;
+            } else if (replicas.doubts(entry).isEmpty()) {
+                // Its final state comes from the survivor's log, which has none of its history.
+                end = replicas.last().index();
+            } else {
                 // Most of its logs have been deleted, so the best one's tail may be a deposed leader's.
                 end = replicas.committedIndex();
-            } else {
-                continue;
             }
             for (Survivors.Stretch stretch : replicas.stretchesThrough(end)) {
-                extended.add(isRetired ? Merges.SURVIVOR : number);
                 stretch.replay(new OfflineGroup(number, entry.bornAfter(), end, history));
                 // The blocks within one piece must not overlap.
                 history.flush();
@@ -130,6 +142,13 @@ public final class Rebuild {
 
     public Losses losses() {
         return Objects.requireNonNull(losses);
+    }
+
+    /** Returns the history that a new cluster of these servers would lack. */
+    public LeftHistory historyLeftBy(List<Member> members) {
+        List<Integer> stores =
+                members.stream().filter(Member::store).map(Member::id).toList();
+        return LeftHistory.of(folders, replayed, kept, directory().layout(), stores);
     }
 
     /** Returns the old cluster's directory, with the shares that remain. */
@@ -179,10 +198,11 @@ public final class Rebuild {
                 }
             }));
         }
-        List<CarriedHistory.Kept> kept = new ArrayList<>();
-        withRetired()
-                .forEach((number, group) ->
-                        kept.add(new CarriedHistory.Kept(number, group.recordedAfter(), keepersOf(number))));
+        List<Integer> roomy = sources().stream()
+                .filter(server -> folders.stream()
+                        .allMatch(folder ->
+                                folder.server() != server || CarriedHistory.fits(writer.offset(), folder.freeBytes())))
+                .toList();
         var recovered = new RecoveredCluster(
                 into,
                 directory().cluster(),
@@ -191,15 +211,31 @@ public final class Rebuild {
                 sections,
                 historySection,
                 kept,
-                Objects.requireNonNull(groups.get(1)).unreadAfter());
+                Objects.requireNonNull(groups.get(1)).unreadAfter(),
+                roomy);
         writer.finish(recovered.manifest());
         return recovered;
     }
 
-    /** If a group may have lost commits, only the store with the best log is sure to have the history that led to that. */
-    private List<Integer> keepersOf(int number) {
+    /** If a group may have lost commits, the files of a store without the best log may be from a fork, unless its own log shows otherwise. */
+    private void chooseFiles(int number, OfflineGroup group) throws IOException {
         int holder = retired.containsKey(number) ? Merges.SURVIVOR : number;
-        return doubts.containsKey(holder) ? List.of(survivors.get(holder).source()) : sources();
+        Survivors ofHolder = survivors.get(holder);
+        List<Integer> trusted = new ArrayList<>();
+        for (int server : sources()) {
+            if (!doubts.containsKey(holder) || server == ofHolder.source()) {
+                trusted.add(server);
+                continue;
+            }
+            OptionalLong agreement = survivors.get(number).agreement(server, group);
+            if (agreement.isPresent()) {
+                kept.add(new CarriedHistory.Kept(
+                        number, Math.min(agreement.getAsLong(), group.recordedAfter()), List.of(server)));
+            } else if (ofHolder.follows(server, Objects.requireNonNull(groups.get(holder)))) {
+                trusted.add(server);
+            }
+        }
+        kept.add(new CarriedHistory.Kept(number, group.recordedAfter(), trusted));
     }
 
     /** Terms and indexes go on from the old log's, so that what clients and witnesses know of it stays true. */

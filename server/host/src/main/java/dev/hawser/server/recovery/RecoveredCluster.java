@@ -6,15 +6,19 @@ import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.offline.Seed;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
+import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.store.history.CarriedHistory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /**
  * A new cluster before its first start, as one file from which each of its servers gets its data folder. So no server has to learn its
@@ -26,6 +30,7 @@ import java.util.Objects;
  * @param historySection where the history of the replayed logs is
  * @param kept how much of the earlier history stays in which folders
  * @param unreadAfter no consumer needs the history up to this time
+ * @param roomy the stores that had room for all the replayed history when they were sealed. The others rely on them
  */
 public record RecoveredCluster(
         Archive archive,
@@ -35,7 +40,8 @@ public record RecoveredCluster(
         List<Long> sections,
         long historySection,
         List<CarriedHistory.Kept> kept,
-        long unreadAfter) {
+        long unreadAfter,
+        List<Integer> roomy) {
     static final String KIND = "recovered cluster of Hawser, format 2";
 
     /** Keeps the files of a sealed folder elsewhere. */
@@ -51,6 +57,7 @@ public record RecoveredCluster(
         return out.writeVarint(historySection)
                 .writeList(kept, CarriedHistory.Kept::write)
                 .writeVarint(unreadAfter)
+                .writeInts(roomy)
                 .toArray();
     }
 
@@ -65,7 +72,8 @@ public record RecoveredCluster(
                         in.readList(ByteReader::readVarint),
                         in.readVarint(),
                         in.readList(CarriedHistory.Kept::read),
-                        in.hasMore() ? in.readVarint() : 0));
+                        in.hasMore() ? in.readVarint() : 0,
+                        in.hasMore() ? in.readList(ByteReader::readInt) : List.of()));
     }
 
     /**
@@ -93,7 +101,6 @@ public record RecoveredCluster(
                     return false;
                 }
                 requireDispensable(found, false);
-                found.seal(disk);
             } else if (found != null && found.cluster() == directory.cluster()) {
                 throw new IOException(
                         "it was sealed as a folder of this very cluster, which this file would take back to its start");
@@ -103,13 +110,30 @@ public record RecoveredCluster(
                 throw new IOException(
                         "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
             }
+            requireRoom(disk, server);
+            if (found != null && FolderLabel.readSealed(disk) == null) {
+                found.seal(disk);
+            }
             disk.open(FolderLabel.INSTALLING).close();
         }
         disk.syncFolder();
         var history = new CarriedHistory(disk);
         clear(disk, attic, history);
         new DirectoryFile(disk).save(directory);
-        List<Seed> seeds = directory.layout().groups().stream()
+        List<Seed> seeds = seedsOf(server);
+        if (!seeds.isEmpty()) {
+            Seed.plant(disk, seeds);
+        }
+        history.complete(archive.section(historySection), dutyOf(server));
+        disk.open(new FolderLabel(directory.cluster(), server).name()).close();
+        disk.syncFolder();
+        disk.delete(FolderLabel.INSTALLING);
+        disk.syncFolder();
+        return true;
+    }
+
+    private List<Seed> seedsOf(int server) {
+        return directory.layout().groups().stream()
                 .filter(group -> group.founders().contains(server))
                 .map(group -> new Seed(
                         group.number(),
@@ -117,22 +141,38 @@ public record RecoveredCluster(
                         group.watermark(),
                         archive.section(sections.get(group.number()))))
                 .toList();
-        if (!seeds.isEmpty()) {
-            Seed.plant(disk, seeds);
+    }
+
+    private CarriedHistory.Duty dutyOf(int server) {
+        IntFunction<List<Integer>> keepers =
+                group -> HistorySources.keeperOf(group, directory.layout()).founders();
+        List<Integer> held = IntStream.rangeClosed(1, directory.layout().highestGroup())
+                .filter(group -> keepers.apply(group).contains(server))
+                .boxed()
+                .toList();
+        List<Integer> keptElsewhere = held.stream()
+                .filter(group -> !roomy.contains(server) && !Collections.disjoint(roomy, keepers.apply(group)))
+                .toList();
+        return new CarriedHistory.Duty(held, keptElsewhere, unreadAfter);
+    }
+
+    /** It refuses only what is sure not to fit. */
+    private void requireRoom(Disk disk, int server) throws IOException {
+        long free = disk.freeBytes();
+        if (CarriedHistory.fits(archive.file().size(), free)) {
+            return;
         }
-        List<Integer> held = new ArrayList<>(seeds.stream().map(Seed::group).toList());
-        if (held.contains(Merges.SURVIVOR)) {
-            kept.stream()
-                    .map(CarriedHistory.Kept::group)
-                    .filter(directory.layout()::isRetired)
-                    .forEach(held::add);
+        var needed = new LongAdder();
+        for (Seed seed : seedsOf(server)) {
+            seed.chunks().writeTo(chunk -> needed.add(chunk.length));
         }
-        history.complete(archive.section(historySection), held, unreadAfter);
-        disk.open(new FolderLabel(directory.cluster(), server).name()).close();
-        disk.syncFolder();
-        disk.delete(FolderLabel.INSTALLING);
-        disk.syncFolder();
-        return true;
+        needed.add(new CarriedHistory(disk).leastGrowth(archive.section(historySection), dutyOf(server)));
+        if (needed.sum() > free) {
+            throw new IOException(
+                    ("its disk has %,d MB free, and needs at least %,d MB for the shares and for the history that consumers have yet to"
+                                    + " read. Nothing in it was changed. Make room, with 128 MB to spare, and run this again")
+                            .formatted(free >> 20, (needed.sum() >> 20) + 1));
+        }
     }
 
     /** A seal alone is no consent to give a folder up, as the file may be an old one, or another cluster's. */

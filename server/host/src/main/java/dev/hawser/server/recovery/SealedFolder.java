@@ -9,6 +9,7 @@ import dev.hawser.server.FolderMemory;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
+import dev.hawser.server.store.history.HeldBlocks;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param flushes how many its write-ahead log has
  * @param directory its copy, or null if that is damaged
+ * @param history what its history's files have. Those stay in the folder
+ * @param freeBytes the room on its disk. The file of an earlier release tells of no room, and of no history
  */
 public record SealedFolder(
         Archive archive,
@@ -26,7 +29,9 @@ public record SealedFolder(
         long flushes,
         FolderMemory memory,
         @Nullable Directory directory,
-        List<SealedLog> logs) {
+        List<SealedLog> logs,
+        List<HeldBlocks> history,
+        long freeBytes) {
     private static final String KIND = "sealed data folder of Hawser, format 1";
 
     /**
@@ -49,7 +54,14 @@ public record SealedFolder(
         label.seal(disk);
         Archive.Writer writer = into.begin(KIND);
         var folder = new SealedFolder(
-                into, label, export.flushes(), FolderMemory.on(disk), directory, export.writeTo(writer));
+                into,
+                label,
+                export.flushes(),
+                FolderMemory.on(disk),
+                directory,
+                export.writeTo(writer),
+                HeldBlocks.on(disk),
+                disk.freeBytes());
         writer.finish(folder.manifest());
         return folder;
     }
@@ -70,7 +82,9 @@ public record SealedFolder(
                         in.readVarint(),
                         FolderMemory.read(in),
                         in.readBoolean() ? Directory.read(in) : null,
-                        in.readList(SealedLog::read)));
+                        in.readList(SealedLog::read),
+                        in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
+                        in.hasMore() ? in.readVarint() : 0));
     }
 
     public int server() {
@@ -92,6 +106,9 @@ public record SealedFolder(
         if (directory != null) {
             directory.write(out);
         }
-        return out.writeList(logs, SealedLog::write).toArray();
+        return out.writeList(logs, SealedLog::write)
+                .writeList(history, HeldBlocks::write)
+                .writeVarint(freeBytes)
+                .toArray();
     }
 }

@@ -5,12 +5,16 @@ import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.server.FolderMemory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.store.safety.OfflineEras;
+import dev.hawser.server.store.safety.OfflineGroup;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +91,12 @@ final class Survivors {
         for (Replica replica : replicas) {
             Archive archive = replica.folder.archive();
             long through = Math.min(index, replica.log.agreesThrough(Objects.requireNonNull(best).log));
-            all.add(new Stretch(archive, replica.log, replica.log.firstCommandIndex(archive), through));
+            long from = replica.log.firstCommandIndex(archive);
+            if (from <= through && !replica.equals(best)) {
+                // A group that has forked uses its terms again.
+                through = Math.min(through, erasOf(replica).agreeThrough(erasOf(best)));
+            }
+            all.add(new Stretch(archive, replica.log, from, through));
         }
         all.sort(Comparator.comparingLong(Stretch::from));
         List<Stretch> needed = new ArrayList<>();
@@ -99,6 +108,40 @@ final class Survivors {
             }
         }
         return needed;
+    }
+
+    /** Returns the index through which the server's log is of the group's history, or nothing if it has no log. */
+    OptionalLong agreement(int server, OfflineGroup group) throws IOException {
+        LongStream.Builder indexes = LongStream.builder();
+        for (Replica replica : replicasOn(server)) {
+            indexes.add(erasOf(replica).agreeThrough(group));
+        }
+        return indexes.build().min();
+    }
+
+    /** Tells whether the server has a log, and all that it knows to be committed is of the group's history. */
+    boolean follows(int server, OfflineGroup group) throws IOException {
+        for (Replica replica : replicasOn(server)) {
+            OfflineEras eras = erasOf(replica);
+            if (eras.agreeThrough(group)
+                    < Math.max(1, Math.min(eras.index(), replica.log.committed().index()))) {
+                return false;
+            }
+        }
+        return !replicasOn(server).isEmpty();
+    }
+
+    private List<Replica> replicasOn(int server) {
+        return replicas.stream()
+                .filter(replica ->
+                        replica.folder.server() == server && replica.log.last().index() > 0)
+                .toList();
+    }
+
+    private static OfflineEras erasOf(Replica replica) throws IOException {
+        var eras = new OfflineEras();
+        replica.log.replay(replica.folder.archive(), replica.log.last().index(), eras);
+        return eras;
     }
 
     /** Returns the reasons for which the best log may lack commits, as sentences, or none. */

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores go away and come back while their disks have no room for history. The property {@code disks.seeds} searches further. */
 class FullDisksTest extends FeedStory {
@@ -290,9 +289,6 @@ class FullDisksTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-recovery-fills-the-disks-with-history.md",
-            withExceptions = AssertionError.class)
     void soDoesARecoveryOfWhatOthersKeepForAConsumer() {
         story = new Scenario(Shape.plain(3, 3, 1).with(ReplicationSettings.defaults()));
         SimulatedServer store = story.cluster.server(story.leaderOf("share0").id() % 3 + 1);
@@ -302,6 +298,9 @@ class FullDisksTest extends FeedStory {
         patchOften(client, withALargePlan(client));
 
         assertThatARecoveryFitsOn(store);
+        client.process().kill();
+        story.cluster.awaitReady();
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(151);
     }
 
     private void assertThatARecoveryFitsOn(SimulatedServer store) {

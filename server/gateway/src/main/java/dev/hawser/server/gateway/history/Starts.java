@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.history;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
@@ -18,9 +17,6 @@ import java.util.stream.IntStream;
  * there. So while that gap is retained, consumers start before it, and are told of it.
  */
 record Starts(Exchange exchange, Layout layout) {
-    /** A recovery uses no more time than this after its leap, a microsecond for each commit that it decides. */
-    private static final long RECOVERY_MICROS = Micros.ofSeconds(10);
-
     /** Finds the start of the history, which may have gaps later on. */
     void ofHistory(Answer<Long> answer) {
         survey(GroupCoverage::knowsStart, answer.after(all -> answer.accept(latest(all, GroupCoverage::start))));
@@ -64,8 +60,7 @@ record Starts(Exchange exchange, Layout layout) {
     private OptionalLong lastLossIn(GroupCoverage coverage) {
         Lineage lineage = exchange.catalog.lineage();
         return coverage.gaps().stream()
-                .filter(gap -> lineage.leaps().stream()
-                        .anyMatch(leap -> leap <= gap.throughTime() && gap.afterTime() < leap + RECOVERY_MICROS))
+                .filter(gap -> lineage.hasRecoveryIn(gap.afterTime(), gap.throughTime()))
                 .mapToLong(GroupCoverage.Gap::afterTime)
                 .max();
     }

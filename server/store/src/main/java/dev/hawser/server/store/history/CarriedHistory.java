@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 
 /**
@@ -36,6 +37,14 @@ public final class CarriedHistory {
             return new Kept(in.readInt(), in.readVarint(), in.readList(ByteReader::readInt));
         }
     }
+
+    /**
+     * What a store is to keep of the replayed history.
+     *
+     * @param keptElsewhere those of its groups for which another store has room
+     * @param unreadAfter no consumer needs the commits up to this time
+     */
+    public record Duty(List<Integer> groups, List<Integer> keptElsewhere, long unreadAfter) {}
 
     private final Disk disk;
     private final Map<Integer, GroupHistory> groups = new TreeMap<>();
@@ -65,31 +74,64 @@ public final class CarriedHistory {
         return staying;
     }
 
-    /** Adds what the {@link OfflineHistory} has of these groups, once the other old files have left. For want of room, it gives up commits up to the time. */
-    public void complete(Archive.Source replayed, List<Integer> ownGroups, long unreadAfter) throws IOException {
+    /** Tells whether so many bytes can be written with no history given up. */
+    public static boolean fits(long bytes, long freeBytes) {
+        return bytes <= freeBytes - Retention.LEAST_FREE_BYTES;
+    }
+
+    /** Returns by how much the files grow if all is given up that may be, which can be less than nothing. It changes no file. */
+    public long leastGrowth(Archive.Source replayed, Duty duty) throws IOException {
+        var bytes = new LongAdder();
+        replayed.writeTo(piece -> blocksIn(piece).forEach((group, blocks) -> {
+            if (duty.groups.contains(group) && !duty.keptElsewhere.contains(group)) {
+                blocks.stream()
+                        .filter(block -> block.summary().endTime() > duty.unreadAfter)
+                        .forEach(block -> bytes.add(block.records().length()));
+            }
+        }));
+        for (String name : disk.list()) {
+            Segment segment = duty.groups.contains(groupOf(name)) ? Segment.load(disk, name) : null;
+            if (segment != null && segment.summary().endTime() <= duty.unreadAfter) {
+                bytes.add(-segment.bytes());
+            }
+        }
+        return bytes.sum();
+    }
+
+    /**
+     * Adds what the {@link OfflineHistory} has, once the other old files have left. For want of room, it gives up what has been read, and
+     * then leaves out what another store keeps.
+     */
+    public void complete(Archive.Source replayed, Duty duty) throws IOException {
         for (String name : shortenedCopies()) {
             disk.rename(name, name.substring(SHORTENED.length()));
         }
         disk.syncFolder();
         for (String name : disk.list()) {
-            if (ownGroups.contains(groupOf(name))) {
+            if (duty.groups.contains(groupOf(name))) {
                 historyOf(groupOf(name)).load(name);
             }
         }
         replayed.writeTo(piece -> {
-            Map<Integer, List<Block>> blocks = new TreeMap<>();
-            for (var in = new ByteReader(piece); in.hasMore(); ) {
-                blocks.computeIfAbsent(in.readInt(), unused -> new ArrayList<>())
-                        .add(Block.read(in, piece));
-            }
-            makeRoom(unreadAfter);
-            for (int group : ownGroups) {
-                historyOf(group).add(blocks.getOrDefault(group, List.of()));
+            Map<Integer, List<Block>> blocks = blocksIn(piece);
+            makeRoom(duty.unreadAfter);
+            for (int group : duty.groups) {
+                if (!duty.keptElsewhere.contains(group) || fits(0, disk.freeBytes())) {
+                    historyOf(group).add(blocks.getOrDefault(group, List.of()));
+                }
             }
         });
         for (GroupHistory history : groups.values()) {
             history.sync();
         }
+    }
+
+    private static Map<Integer, List<Block>> blocksIn(byte[] piece) {
+        Map<Integer, List<Block>> blocks = new TreeMap<>();
+        for (var in = new ByteReader(piece); in.hasMore(); ) {
+            blocks.computeIfAbsent(in.readInt(), unused -> new ArrayList<>()).add(Block.read(in, piece));
+        }
+        return blocks;
     }
 
     private void makeRoom(long unreadAfter) throws IOException {

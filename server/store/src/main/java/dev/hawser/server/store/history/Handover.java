@@ -115,14 +115,14 @@ public final class Handover {
     }
 
     /** A store with a full disk asks for nothing, and so seems to be done. */
-    private static boolean lacksRoomForUnread(int group, List<Holdings> keepers, Map<Integer, Holdings> answers) {
+    private boolean lacksRoomForUnread(int group, List<Holdings> keepers, Map<Integer, Holdings> answers) {
         long unreadAfter = answers.values().stream()
                 .filter(Holdings::knowsConsumers)
                 .mapToLong(Holdings::unreadAfter)
                 .min()
                 .orElse(0);
         long keptAfter = keepers.stream()
-                .mapToLong(word -> word.of(group).wholeAfter())
+                .mapToLong(word -> word.of(group).keptAfter(poll.lineage()))
                 .min()
                 .orElse(Long.MAX_VALUE);
         return keepers.stream().allMatch(Holdings::isShortOfDisk)

@@ -598,6 +598,7 @@ public final class HistoryService {
 
     private HistoryReport nextReport(boolean fetching, @Nullable String shortage) {
         Layout layout = catalog.layout();
+        Lineage lineage = catalog.lineage();
         List<ConsumerEntry> all = allConsumers();
         if (layout != null && !all.isEmpty()) {
             Map<Integer, ToHistory.Holdings> answers = poll.currentSince(Long.MIN_VALUE);
@@ -605,8 +606,9 @@ public final class HistoryService {
             IntFunction<List<Integer>> holdersOf = group -> HistorySources.holdersOf(group, layout).stream()
                     .filter(store -> store == paths.self() || !poll.awaitsUpgrade())
                     .toList();
-            long lostBefore =
-                    poll.awaitsUpgrade() ? KnownLoss.lostBefore(layout, holdersOf, answers) : knownLoss.update(layout);
+            long lostBefore = poll.awaitsUpgrade()
+                    ? KnownLoss.lostBefore(layout, lineage, holdersOf, answers)
+                    : knownLoss.update(layout, lineage);
             lags = new ConsumerLags(layout.highestGroup(), holdersOf, answers, lostBefore);
         }
         long now = clock.now();
@@ -615,7 +617,6 @@ public final class HistoryService {
                 .mapToLong(GroupHistory::wholeAfter)
                 .max()
                 .orElse(now);
-        Lineage lineage = catalog.lineage();
         return new HistoryReport(
                 retention.bytes(),
                 lineage.microsBetween(Math.max(wholeAfter, catalog.pastStart()), now),

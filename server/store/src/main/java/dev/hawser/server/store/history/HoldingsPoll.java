@@ -3,6 +3,7 @@ package dev.hawser.server.store.history;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.Coverage;
 import dev.hawser.server.peers.GroupCoverage;
 import dev.hawser.server.peers.HistorySources;
@@ -46,6 +47,11 @@ final class HoldingsPoll {
     boolean awaitsUpgrade() {
         int version = catalog.clusterVersion();
         return version != 0 && version < Coverage.FIRST_VERSION;
+    }
+
+    /** Any thread may ask. */
+    Lineage lineage() {
+        return catalog.lineage();
     }
 
     /** Says that a planned change is waiting. Any thread may call it. */

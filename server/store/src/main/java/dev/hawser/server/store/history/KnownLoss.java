@@ -2,6 +2,7 @@ package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.peers.ToHistory.Holdings;
 import java.util.List;
@@ -26,11 +27,11 @@ final class KnownLoss {
     }
 
     /** Takes in the latest answers, and returns a time such that a reader from before it is sure to miss commits. */
-    long update(Layout layout) {
+    long update(Layout layout, Lineage lineage) {
         Map<Integer, Holdings> answers = poll.since(roundSinceMicros);
         if (layout.members().stream()
                 .allMatch(server -> !server.member().store() || answers.containsKey(server.id()))) {
-            long byThisRound = lostBefore(layout, group -> HistorySources.holdersOf(group, layout), answers);
+            long byThisRound = lostBefore(layout, lineage, group -> HistorySources.holdersOf(group, layout), answers);
             lostBefore = Math.min(byLastRound, byThisRound);
             byLastRound = byThisRound;
             roundSinceMicros = loop.nowMicros();
@@ -38,10 +39,11 @@ final class KnownLoss {
         return lostBefore;
     }
 
-    static long lostBefore(Layout layout, IntFunction<List<Integer>> holdersOf, Map<Integer, Holdings> answers) {
+    static long lostBefore(
+            Layout layout, Lineage lineage, IntFunction<List<Integer>> holdersOf, Map<Integer, Holdings> answers) {
         return IntStream.rangeClosed(1, layout.highestGroup())
                 .mapToLong(group -> HoldingsPoll.coverageOf(group, holdersOf.apply(group), answers)
-                        .lostBefore())
+                        .lostBefore(lineage))
                 .max()
                 .orElse(0);
     }

@@ -83,7 +83,8 @@ final class LastCopy {
                 .filter(Objects::nonNull)
                 .filter(other -> !other.isShortOfDisk())
                 .map(other -> other.of(group))
-                .filter(other -> other.replayedThrough() > 0 && other.wholeAfter() <= unreadAfter.orElse(0))
+                .filter(other ->
+                        other.replayedThrough() > 0 && other.keptAfter(catalog.lineage()) <= unreadAfter.orElse(0))
                 .mapToLong(Coverage::lastBlock)
                 .max()
                 .orElse(0);

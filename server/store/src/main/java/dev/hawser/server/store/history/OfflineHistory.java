@@ -4,6 +4,10 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.offline.Archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Takes the history of all that a recovery replays or decides. That may be far larger than the heap, so it goes straight to a file, in
@@ -15,6 +19,7 @@ public final class OfflineHistory {
     private final Archive.Sink pieces;
     private final long timeOfDayMicros;
     private final ByteWriter piece = new ByteWriter();
+    private final Map<Integer, List<HeldBlocks>> recorded = new TreeMap<>();
 
     public OfflineHistory(Archive.Sink pieces, long timeOfDayMicros) {
         this.pieces = pieces;
@@ -31,6 +36,8 @@ public final class OfflineHistory {
         return new Recorder(group, new Recorder.Sink() {
             @Override
             public void add(Block block) {
+                HeldBlocks.of(group, block.summary())
+                        .joinTo(recorded.computeIfAbsent(group, unused -> new ArrayList<>()));
                 block.write(piece.writeVarint(group));
                 if (piece.size() >= PIECE_BYTES) {
                     flush();
@@ -40,6 +47,13 @@ public final class OfflineHistory {
             @Override
             public void endBatch() {}
         });
+    }
+
+    /** Returns what it has taken since the last call. */
+    public List<HeldBlocks> takeRecorded() {
+        List<HeldBlocks> all = recorded.values().stream().flatMap(List::stream).toList();
+        recorded.clear();
+        return all;
     }
 
     public void flush() {

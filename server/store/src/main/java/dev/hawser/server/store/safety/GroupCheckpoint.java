@@ -135,6 +135,10 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         return Arrays.copyOf(room.array(), room.size());
     }
 
+    static boolean isHeader(byte[] chunk) {
+        return new ByteReader(chunk).readEnum(Kind.values()) == Kind.HEADER;
+    }
+
     /** Adds one chunk to a state that started empty. */
     public static void load(GroupState state, byte[] chunk) {
         load(state, new ByteReader(chunk));

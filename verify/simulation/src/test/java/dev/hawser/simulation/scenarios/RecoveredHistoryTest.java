@@ -1,0 +1,196 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.FeedCommit;
+import dev.hawser.NotRetainedException;
+import dev.hawser.client.feed.FeedReader;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.directory.Member;
+import dev.hawser.server.recovery.LeftHistory;
+import dev.hawser.server.recovery.Rebuild;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A recovery keeps the history of every folder that is known to belong to the recovered log, and says what it leaves behind. */
+class RecoveredHistoryTest extends FeedStory {
+    @Test
+    void aRecoveryWithALossKeepsWhatTheBestLogsStoreLacks() {
+        story = new Scenario(5, 5, 1);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        SimulatedServer best = story.cluster.server(2);
+        SimulatedServer whole = story.cluster.server(3);
+        Runnable fetch = holdUpFetching();
+        best.kill();
+        write(client, 150, 2_000);
+        best.start();
+        story.passMillis(5_000);
+        whole.kill();
+        write(client, 5, 10);
+        story.passMillis(1_000);
+        client.process().kill();
+
+        fetch.run();
+        recover(List.of(best, whole));
+        story.passMillis(10_000);
+
+        assertThat(readUpToTheGap()).hasSize(155);
+    }
+
+    @Test
+    void butNothingThatAnotherStoreHasOfAFork() {
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 5, 10);
+        client.process().kill();
+        story.passMillis(2_000);
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        List<SimulatedDisk> volumes =
+                servers.stream().map(server -> server.disk().copy()).toList();
+        servers.forEach(SimulatedServer::kill);
+        startAndWrite(20);
+        SimulatedDisk ofTheFork = servers.get(2).disk().copy();
+        servers.forEach(server -> server.swapDisk(volumes.get(server.id() - 1)));
+        List<FeedCommit> kept = startAndWrite(150);
+        servers.get(2).swapDisk(ofTheFork);
+
+        recover(List.of(servers.get(0), servers.get(2)));
+        story.passMillis(10_000);
+
+        List<String> positions = kept.stream().map(FeedCommit::position).toList();
+        assertThat(readUpToTheGap()).extracting(FeedCommit::position).isEqualTo(positions);
+        for (SimulatedServer away : servers.subList(0, 2)) {
+            away.process().stall("disk-history", Micros.ofSeconds(600));
+        }
+        FeedReader fromTheThird = open(story.connect(), "billing");
+        assertThat(next(fromTheThird).commits())
+                .extracting(FeedCommit::position)
+                .isEqualTo(positions);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void fullDisksKeepWhatAConsumerHasYetToReadBeforeTheGap(int fullDisks) {
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 20, 2_000);
+        story.passMillis(1_000);
+        client.process().kill();
+        recover(1);
+        story.passMillis(5_000);
+        story.cluster
+                .stores()
+                .subList(0, fullDisks)
+                .forEach(store -> store.disk().setCapacity(60 << 20));
+        story.passMillis(10_000);
+
+        assertThat(readUpToTheGap()).hasSize(20);
+        assertThat(story.cluster.status().problems()).noneMatch(problem -> problem.contains("has missed"));
+        assertThat(story.cluster.status().history().stores().stream().anyMatch(store -> store.refusesWrites()))
+                .isEqualTo(fullDisks == 3);
+    }
+
+    @Test
+    void aServerThatAloneHasSomeHistoryIsNotLeftOutInSilence() {
+        story = new Scenario(1, 2, 2);
+        write(story.connect(), "share1", 150, 2_000);
+        int holder = holdersOf(2).get(0);
+        List<Member> members =
+                story.cluster.servers().stream().map(SimulatedServer::member).toList();
+
+        Rebuild rebuild = build(story.cluster.servers());
+
+        assertThat(rebuild.historyLeftBy(members).isEmpty()).isTrue();
+        LeftHistory left = rebuild.historyLeftBy(
+                members.stream().filter(member -> member.id() != holder).toList());
+        assertThat(left.parts()).extracting(LeftHistory.Part::server).containsExactly(holder);
+        assertThat(left.groupsOfDroppedServers()).containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnsealedStoreIsNamedIfTheOthersLackHistory(boolean lack) {
+        write(story.connect(), 150, 2_000);
+        story.passMillis(1_000);
+        List<SimulatedServer> sealed = List.copyOf(story.cluster.servers().subList(0, 2));
+        var unused = holdUpFetching();
+        for (SimulatedServer store : lack ? sealed : List.<SimulatedServer>of()) {
+            store.swapDisk(new SimulatedDisk(new Dice(1)));
+            store.start();
+            story.passMillis(10_000);
+        }
+
+        Rebuild rebuild = build(sealed);
+
+        assertThat(rebuild.losses().isEmpty()).isTrue();
+        LeftHistory left = rebuild.historyLeftBy(List.of(sealed.get(0).member()));
+        assertThat(left.unsealed()).isEqualTo(lack ? List.of(3) : List.of());
+        assertThat(left.isEmpty()).isEqualTo(!lack);
+    }
+
+    @Test
+    void anInstallationThatCannotFitChangesNothing() {
+        story = new Scenario(1, 1, 1);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 10, 2_000);
+        client.process().kill();
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        SimulatedDisk disk = servers.get(0).disk();
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.forEach(recovery::seal);
+        long bytes = disk.bytesIn("");
+        disk.setCapacity(bytes + 20_000);
+
+        assertThatThrownBy(() -> recovery.install(Objects.requireNonNull(recovery.build()), servers))
+                .hasMessageContaining("needs at least 1 MB");
+        assertThat(disk.bytesIn("")).isEqualTo(bytes);
+
+        disk.setCapacity(Long.MAX_VALUE);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        story.cluster.awaitReady();
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(10);
+    }
+
+    private Rebuild build(List<SimulatedServer> survivors) {
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        List.copyOf(survivors).forEach(recovery::seal);
+        return Objects.requireNonNull(recovery.build());
+    }
+
+    /** Returns all commits that the cluster then has. */
+    private List<FeedCommit> startAndWrite(int commits) {
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+        SimulatedClient client = story.connect();
+        write(client, commits, 2_000);
+        story.passMillis(1_000);
+        List<FeedCommit> all = readAll(open(client, "billing"));
+        client.process().kill();
+        return all;
+    }
+
+    private List<FeedCommit> readUpToTheGap() {
+        story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
+        FeedReader feed = open(story.connect(), "billing");
+        List<FeedCommit> commits = new ArrayList<>();
+        assertThatThrownBy(() -> {
+                    for (int page = 0; page < 10; page++) {
+                        commits.addAll(next(feed).commits());
+                    }
+                })
+                .isInstanceOf(NotRetainedException.class);
+        return commits;
+    }
+}
