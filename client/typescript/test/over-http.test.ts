@@ -189,3 +189,34 @@ test.for([
     expect(await hawser.transact((tx) => boxes.get(tx, key))).toEqual(newer);
   }
 });
+
+test.for(['the list', 'another map'])('a long list is read whole and of one moment while %s is busy', async (busy) => {
+  const hawser = await cluster.connect();
+  const share = await hawser.create(`http/busy/${busy.length}`);
+  const [jobs, other] = [share.list<{ round: number; note: string }>('jobs'), share.map('other')];
+  const jobOf = (round: number) => ({ round, note: 'n'.repeat(2_000) });
+  await hawser.transact((tx) => {
+    for (let i = 100; i < 400; i++) jobs.append(tx, `${i}`, jobOf(0));
+  });
+  let [round, isReading] = [0, true];
+  const writers = Array.from({ length: 8 }, async () => {
+    while (isReading) {
+      const job = jobOf(++round);
+      await hawser.transact((tx) => {
+        if (busy === 'the list') ['100', '250', '399'].forEach((key) => jobs.replace(tx, key, job));
+        else other.put(tx, `${job.round % 100}`, job.round);
+      });
+    }
+  });
+
+  const answers = [];
+  for (let i = 0; i < 10; i++) answers.push(await http(`entries?share=${share.name}&collection=jobs&kind=list`));
+  isReading = false;
+  await Promise.all(writers);
+
+  for (const { status, body } of answers) {
+    expect(status).toBe(200);
+    const rounds = (body as { entries: { value: { round: number } }[] }).entries.map(({ value }) => value.round);
+    expect([rounds.length, rounds[150], rounds[299]]).toEqual([300, rounds[0], rounds[0]]);
+  }
+});

@@ -270,7 +270,7 @@ public final class HawserClient implements Hawser {
         return newFetch(block).start(engine.completions::execute);
     }
 
-    private <T extends @Nullable Object> FetchCall<T> newFetch(Function<ReadContext, T> block) {
+    public <T extends @Nullable Object> FetchCall<T> newFetch(Function<ReadContext, T> block) {
         long untilMicros = loop.nowMicros() + deadlineMicros;
         return new FetchCall<>(engine.fetcher, block, () -> loop.nowMicros() >= untilMicros);
     }

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One call of {@code fetch}. It runs the block until all that it reads holds at one time. For one thread at a time. */
@@ -25,12 +26,19 @@ public final class FetchCall<T extends @Nullable Object> {
     private final BooleanSupplier isOverdue;
     private final CompletableFuture<T> result = new CompletableFuture<>();
     private Extracts extracts;
+    private LongConsumer beforeMore = bytes -> {};
 
     public FetchCall(Fetcher fetcher, Function<ReadContext, T> block, BooleanSupplier isOverdue) {
         InsideBody.forbidRead("fetch()");
         this.block = Objects.requireNonNull(block);
         this.isOverdue = isOverdue;
         extracts = new Extracts(fetcher, 0, true, 0);
+    }
+
+    /** Before more of a share is fetched, the check gets the bytes that are held of it. What it throws ends the call. */
+    public FetchCall<T> limitedBy(LongConsumer check) {
+        beforeMore = check;
+        return this;
     }
 
     /** Runs the block on this thread, and has the consumer wait for answers. */
@@ -111,6 +119,7 @@ public final class FetchCall<T extends @Nullable Object> {
         }
 
         private void fetch(ShareIdentity share, Selection selection) {
+            beforeMore.accept(extracts.copyOf(share).copy().pages().bytes());
             last = last == Extracts.Result.ADDED ? extracts.fetch(share, selection) : last;
             if (last != Extracts.Result.ADDED) {
                 throw new RunStopped();

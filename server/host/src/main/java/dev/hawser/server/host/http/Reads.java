@@ -2,15 +2,15 @@ package dev.hawser.server.host.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.KeyTypeCheck;
-import dev.hawser.client.raw.PartialCopy;
+import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareIdentity;
+import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -42,15 +42,14 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     static final TypedJson VALUES = new TypedJson(Reference::generation);
 
     private static final int MAX_LIST_BYTES = 8 << 20;
-    private static final int LIST_TRIES = 8;
 
     CompletableFuture<Answer> entry(Arguments query) {
         query.only("share", "collection", "kind", "key", "keyJson");
         String share = query.text("share");
         Key key = keyOf(query, query.typed("key"));
-        return fetch(share, Selection.of(key), 0).thenApply(fetched -> {
+        return fetch(share, Selection.of(key)).thenApply(fetched -> {
             requireKeyType(share, fetched.extract());
-            byte[] object = pagesOf(share, List.of(fetched)).get(key);
+            byte[] object = pagesOf(fetched).get(key);
             return object == null
                     ? new Answer(
                             404,
@@ -68,7 +67,8 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         String kind = query.choice("kind", "map", "set", "counter", "queue", "list");
         if (kind.equals("list")) {
             query.only("share", "collection", "kind");
-            return list(share, Selection.of(list.range()), new ArrayList<>(), LIST_TRIES);
+            return list(share, Selection.of(list.range()))
+                    .thenApplyAsync(pages -> page(share, entriesIn(pages), null), claim);
         }
         String limit = query.text("limit", "1000");
         TypedJson.require(limit.matches("[1-9][0-9]{0,8}"), "\"limit\" must be a number from 1 to 999999999");
@@ -79,11 +79,11 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                 keysOf(list.name(), kind),
                 Integer.parseInt(limit),
                 backwards,
-                selection -> fetch(share, selection, 0).thenApply(fetched -> {
+                selection -> fetch(share, selection).thenApply(fetched -> {
                     if (isTyped) {
                         requireKeyType(share, fetched.extract());
                     }
-                    return new EntryScan.Found(fetched.extract().range(), pagesOf(share, List.of(fetched)));
+                    return new EntryScan.Found(fetched.extract().range(), pagesOf(fetched));
                 }));
         return scan.firstPage(range).thenApply(found -> page(share, found.entries(), found.next()));
     }
@@ -163,43 +163,38 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     }
 
     /** A list's order and its values lie apart, so all its pages must hold at one time. */
-    private CompletableFuture<Answer> list(String share, Selection whole, List<ToProcess.Fetched> pages, int tries) {
-        KeyRange rest = pages.isEmpty()
-                ? whole.range()
-                : whole.after(pages.get(pages.size() - 1).extract().range());
-        if (rest == null) {
-            return CompletableFuture.completedFuture(page(share, entriesIn(pagesOf(share, pages)), null));
-        } else if (tries == 0) {
-            throw new UnavailableException("The list is long, and changes too often to be read whole.");
-        }
-        int bytes = pages.stream()
-                .mapToInt(page -> page.extract().objects().length())
-                .sum();
-        TypedJson.require(bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
-        return fetch(share, Selection.of(rest), bytes).thenCompose(page -> {
-            pages.add(page);
-            ToProcess.Fetched first = pages.get(0);
-            return page.generation() == first.generation()
-                            && page.extract().holdsAt(first.extract().through())
-                    ? list(share, whole, pages, tries)
-                    : list(share, whole, new ArrayList<>(), tries - 1);
+    private CompletableFuture<Pages> list(String name, Selection whole) {
+        return fetch(name, whole).thenCompose(first -> {
+            if (whole.after(first.extract().range()) == null) {
+                return CompletableFuture.completedFuture(pagesOf(first));
+            }
+            var share = new ShareIdentity(name, first.generation());
+            return hawser.newFetch(context -> {
+                        ShareReader reader = Raw.reader(context, share);
+                        reader.load(whole);
+                        return reader.pages();
+                    })
+                    .limitedBy(bytes -> {
+                        TypedJson.require(
+                                bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
+                        claim.hold(bytes + Extract.FULL_BYTES);
+                    })
+                    .start(claim);
         });
     }
 
-    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection, long earlierBytes) {
+    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection) {
         return hawser.feeds()
                 .fetcher()
                 .fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection)
                 .thenCompose(fetched -> {
-                    claim.hold(earlierBytes + fetched.extract().objects().length());
+                    claim.hold(fetched.extract().objects().length());
                     return CompletableFuture.supplyAsync(() -> fetched, claim);
                 });
     }
 
-    private static Pages pagesOf(String share, List<ToProcess.Fetched> pages) {
-        var copy = new PartialCopy(new ShareIdentity(share, pages.get(0).generation()));
-        pages.forEach(page -> copy.add(page.extract()));
-        return copy.copy().pages();
+    private static Pages pagesOf(ToProcess.Fetched fetched) {
+        return Pages.EMPTY.with(fetched.extract().objects());
     }
 
     private static List<EntryScan.Entry> entriesIn(Pages pages) {
