@@ -12,7 +12,7 @@
   <description>The hawser command</description>
 
   <properties>
-    <forkCount>0.07C</forkCount>
+    <forkCount>0.125C</forkCount>
   </properties>
 
   <dependencies>

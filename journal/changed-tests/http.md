@@ -4,3 +4,4 @@
 |---|---|---|
 | `over-http.test.ts`, "a put that lacks a stored field keeps it, or is refused" | The expected failure became a table. | Its case is the table's first row, which also checks the status, the message and the whole stored value. |
 | `write-table.test.ts` | HTTP's overwrite sends the new operation. A pair of writes that both drops a field and breaks a list's condition may be refused, where it was aborted. | The stored bytes are compared as before, and both endings write nothing. |
+| `HttpTest.pythonUsesASecuredCluster` | Its index covers one more share, for the new table of routes and tokens. | No assertion changed. |

@@ -189,6 +189,43 @@ class OverHttp(unittest.TestCase):
             self.hawser.headers = {header: "Bearer " + READER[:-8]}
             self.assertEqual(self.hawser.get("entries", **self.at())["status"], 401)
 
+    def test_tokens(self) -> None:
+        """Every route, against a token that is narrow, expired or revoked. A new route needs a row."""
+        commit_id = self.hawser.get("id")["id"]
+        self.write(self.at(key="A", value="secret"), id=commit_id)
+        consumer = {"consumer": "payroll", "pattern": self.share}
+        with closing(Gateway()) as reader:
+            position = next(reader.events(**consumer))["position"]
+        self.write(self.at(key="B", value={"number": "secret"}))
+        # The arguments, and what a token gets that has no right to the share.
+        table: dict[str, tuple[Json, Json]] = {
+            "get shares": ({}, {"status": 200, "shares": []}),
+            "post shares": ({"share": self.share + "/new"}, {"status": 403}),
+            "get entry": (self.at(key="A"), {"status": 403}),
+            "get entries": (self.at(), {"status": 403}),
+            "get find": ({"index": "numbers", "value": "secret"}, {"status": 200, "entries": []}),
+            "get id": ({}, {"status": 200}),
+            "post commit": ({"writes": [self.at(key="A", op="delete")]}, {"status": 403}),
+            "post resolve": ({"id": commit_id}, {"status": 403}),
+            "get feed": (consumer, {"status": 403}),
+            "post acknowledge": ({**consumer, "position": position}, {"status": 403}),
+        }
+        paths = self.hawser.ask("openapi.json")["paths"]
+        routes = [f"{method} {path.removeprefix('/v1/')}" for path in paths for method in paths[path]]
+        self.assertCountEqual(table, routes)
+        for route, (arguments, narrow) in table.items():
+            for token, expected in [("NARROW", narrow), ("EXPIRED", {"status": 401}), ("REVOKED", {"status": 401})]:
+                with self.subTest(route=route, token=token), closing(Gateway()) as other:
+                    other.headers["Authorization"] = "Bearer " + os.environ[token]
+                    method, path = route.split()
+                    answer = getattr(other, method)(path, **arguments)
+                    self.assertEqual({name: answer.get(name) for name in expected}, expected, answer)
+        self.assertEqual(len(self.hawser.get("find", **table["get find"][0])["entries"]), 1)
+        self.assertEqual(self.hawser.get("entry", **self.at(key="A"))["value"], "secret")
+        self.assertEqual(self.hawser.get("shares", prefix=self.share)["shares"], [self.share])
+        with closing(Gateway()) as reader:
+            self.assertEqual(next(reader.events(**consumer))["position"], position)
+
     def test_flaws(self) -> None:
         good = self.at(key="A", value=1)
         for answer, status, text in [

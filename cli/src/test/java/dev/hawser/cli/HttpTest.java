@@ -37,7 +37,7 @@ class HttpTest {
                             "create",
                             "--unique",
                             "numbers",
-                            "yard/types",
+                            "yard/t*",
                             "slots",
                             "number",
                             "-c",
@@ -52,6 +52,20 @@ class HttpTest {
             command.environment().put("AUTHORITY", security.authority().toString());
             command.environment().put("WRITER", security.token("ann", Duration.ofHours(1), "write:*"));
             command.environment().put("READER", security.token("bob", Duration.ofHours(1), "read:yard/*"));
+            command.environment().put("NARROW", security.token("cy", Duration.ofHours(1), "admin:gate/*"));
+            command.environment().put("EXPIRED", security.token("ann", Duration.ofHours(-1), "write:*"));
+            command.environment().put("REVOKED", security.token("dee", Duration.ofHours(1), "write:*"));
+            hawser(
+                            "revoke",
+                            "--subject",
+                            "dee",
+                            "-c",
+                            cluster.addresses(),
+                            "--trust",
+                            security.authority(),
+                            "--token-file",
+                            security.adminTokenFile())
+                    .succeeded();
             Process python = command.start();
             String output = new String(python.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
             assertThat(python.waitFor()).as(output).isZero();
