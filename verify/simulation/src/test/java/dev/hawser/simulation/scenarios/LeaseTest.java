@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +252,7 @@ class LeaseTest {
         assertThat(holder.commit(holder.lease::isHeld)).isTrue();
 
         // Its TypeScript client does not speak of its leases to a new gateway until they are due.
+        story.cluster.links().useWebSockets(holder.client.name());
         isQuiet.set(true);
         story.leaderOf("share0").cutPower();
         story.gateway().kill();
@@ -289,7 +291,7 @@ class LeaseTest {
 
     @Test
     void soonAfterAReconnectItsWriteOverALongLeaseHasAKnownOutcome() {
-        assertThat(writeOverALongLeaseAfterAReconnect()).isNotInstanceOf(Outcome.Unknown.class);
+        assertThat(writeOverALongLeaseAfterAReconnect(true)).isNotInstanceOf(Outcome.Unknown.class);
     }
 
     @Test
@@ -297,14 +299,42 @@ class LeaseTest {
             value = "journal/bugs/an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md",
             withExceptions = AssertionError.class)
     void andCommits() {
-        assertThat(writeOverALongLeaseAfterAReconnect()).isInstanceOf(Outcome.Committed.class);
+        assertThat(writeOverALongLeaseAfterAReconnect(true)).isInstanceOf(Outcome.Committed.class);
     }
 
-    private static Outcome<?> writeOverALongLeaseAfterAReconnect() {
+    @Test
+    void andCommitsInJava() {
+        assertThat(writeOverALongLeaseAfterAReconnect(false)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aHolderOfTheLastReleaseKeepsALongLeaseThroughAReconnectAndManyShortOnes() {
+        var story = new Scenario(1, 1, 1);
+        var holder = new Controller(story, Duration.ofHours(1), ofTheLastRelease(story, new AtomicBoolean()).client);
+        holder.tryAcquire();
+        story.cluster.links().reset(holder.client.name());
+        holder.run(tx -> holder.lease.acquire(tx, "idle"));
+
+        for (int i = 0; i < 17_000; i++) {
+            holder.client
+                    .hawser()
+                    .lease(holder.cranes, "QC2", Duration.ofSeconds(2))
+                    .close();
+        }
+        story.passMillis(500);
+        holder.run(tx -> holder.lease.acquire(tx, "lifting"));
+
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+    }
+
+    private static Outcome<?> writeOverALongLeaseAfterAReconnect(boolean isTypeScript) {
         var story = new Scenario(3, 3, 1);
         var holder = new Controller(story, Duration.ofHours(1), story.connect());
         Controller rival = ofTheLastRelease(story, new AtomicBoolean());
         holder.tryAcquire();
+        if (isTypeScript) {
+            story.cluster.links().useWebSockets(rival.client.name());
+        }
         story.cluster.links().reset(rival.client.name());
         story.passMillis(5_000);
 
@@ -331,6 +361,25 @@ class LeaseTest {
                     : message;
         });
         return new Controller(story, Duration.ofSeconds(20), story.cluster.connect(client, story.shares));
+    }
+
+    @Test
+    void aGatewayForgetsThoseThatAreClosedAfterTheirShareHasGone() {
+        var story = new Scenario(1, 1, 1);
+        var hawser = story.connect().hawser();
+        var cranes = story.await(hawser.createAsync(List.of("call"))).get(0).map("cranes", String.class);
+        var leases = Stream.generate(() -> hawser.lease(cranes, "QC1", Duration.ofHours(1)))
+                .limit(5_000)
+                .toList();
+        story.passMillis(500);
+        story.await(hawser.deleteAsync("call"));
+        story.passMillis(1_000);
+        long bytesBefore = story.gateway().liveBytes();
+
+        leases.forEach(Lease::close);
+        story.passMillis(500);
+
+        assertThat(bytesBefore - story.gateway().liveBytes()).isGreaterThan(20L * leases.size());
     }
 
     @Test

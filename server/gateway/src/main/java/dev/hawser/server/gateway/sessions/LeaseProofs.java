@@ -39,7 +39,9 @@ import java.util.TreeSet;
  * <p>The guard fails only if the read is stale, so copies of an attempt get the same vote with and without it.
  */
 final class LeaseProofs {
+    /** So many recent tokens are known besides the open ones: an acquire may precede the first word, and a close overtake an attempt. */
     private static final int MAX_TOKENS = 16_384;
+
     private static final long LONGEST_WAIT_MICROS = Micros.ofSeconds(8);
     private static final String NOTES = new String(LeaseNote.KEYS.from().bytes(), ISO_8859_1);
 
@@ -49,17 +51,29 @@ final class LeaseProofs {
     private final Fetches fetches;
     private final Fetches.Reader reader;
     private final Committer committer;
+    private final LeaseWords words;
     private final Loop loop;
+    private final boolean isTypeScript;
     private final boolean isNeeded;
     private final boolean isShortcut;
     private final boolean isResumed;
     private final long beganAtMicros;
     private final Set<Long> tokens = new LinkedHashSet<>();
+    private boolean hasHadAttempt;
+    private boolean hasProbedSince;
 
     /** A note that a part has read, and whose entry it writes. */
     private record Unproven(int part, Key note) {}
 
-    LeaseProofs(Fetches fetches, Fetches.Reader reader, Committer committer, ToGateway.Hello hello) {
+    LeaseProofs(
+            Fetches fetches,
+            Fetches.Reader reader,
+            Committer committer,
+            ToGateway.Hello hello,
+            LeaseWords words,
+            boolean isTypeScript) {
+        this.words = words;
+        this.isTypeScript = isTypeScript;
         this.fetches = fetches;
         this.reader = reader;
         this.committer = committer;
@@ -80,6 +94,10 @@ final class LeaseProofs {
         }
     }
 
+    void onProbe() {
+        hasProbedSince = hasHadAttempt;
+    }
+
     /** Tells whether the attempt must go by {@link #addTo}, without decoding it. */
     boolean mayConcern(Attempt attempt) {
         if (!isNeeded) {
@@ -93,6 +111,7 @@ final class LeaseProofs {
 
     /** Answers, perhaps within the call, with the attempt's parts and a guard for each lease that is the process's own. */
     void addTo(Attempt attempt, Answer<List<Part>> answer) {
+        hasHadAttempt = true;
         int bytes = EncodedParts.of(attempt.parts()).heldBytes();
         if (!committer.account().tryTake(bytes)) {
             answer.fail(Commits.OVERLOADED);
@@ -168,13 +187,15 @@ final class LeaseProofs {
             Slice found = fetched.extract().objects();
             if (found.length() > 0 && Change.read(found.reader()) instanceof Change.Put put) {
                 LeaseNote note = LeaseNote.in(put.key(), put.object());
-                if (note != null && tokens.contains(note.token())) {
+                if (note != null && (tokens.contains(note.token()) || words.isOpen(note.token()))) {
                     Part part = parts.get(left.element().part);
                     List<Guard> guards = new ArrayList<>(part.guards());
                     guards.add(new Guard.Matches(put.key(), put.object()));
                     parts.set(left.element().part, new Part(part.share(), part.reads(), guards, part.writes()));
                 } else if (note != null && mayYetHearOf(note, askedAtMicros)) {
-                    if (isJustAsked(askedAtMicros) || surelyHeardAtMicros(note) - askedAtMicros < LONGEST_WAIT_MICROS) {
+                    if (!isTypeScript
+                            || isJustAsked(askedAtMicros)
+                            || surelyHeardAtMicros(note) - askedAtMicros < LONGEST_WAIT_MICROS) {
                         tryAgain();
                     } else {
                         // A wait would draw further copies of the attempt, and leave its outcome unknown.
@@ -199,10 +220,11 @@ final class LeaseProofs {
 
     /**
      * A process may have acquired the lease in an earlier session, or just now by a shortcut. It speaks of it within a tick, and then eight
-     * times in each time to live.
+     * times in each time to live. Java also speaks of all at a welcome, after the attempts that it repeats and before its next probe.
      */
     private boolean mayYetHearOf(LeaseNote note, long askedAtMicros) {
-        return isJustAsked(askedAtMicros) || (isResumed && loop.nowMicros() < surelyHeardAtMicros(note));
+        return isJustAsked(askedAtMicros)
+                || (isResumed && (isTypeScript ? loop.nowMicros() < surelyHeardAtMicros(note) : !hasProbedSince));
     }
 
     private boolean isJustAsked(long askedAtMicros) {

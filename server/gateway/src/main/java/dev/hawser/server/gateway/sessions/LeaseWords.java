@@ -6,8 +6,8 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToGroup;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 
 /** What one session's process says about its leases. Its words queue behind an upload, so they are repeated while that arrives. */
 final class LeaseWords {
@@ -15,7 +15,7 @@ final class LeaseWords {
 
     private final Routes routes;
     private final RoomForShares room;
-    private final Set<ToGroup.KeepLease> open = new HashSet<>();
+    private final Map<Long, ToGroup.KeepLease> openByToken = new HashMap<>();
     private long repeatAtMicros = Long.MIN_VALUE;
     private boolean hasHadAny;
 
@@ -34,10 +34,18 @@ final class LeaseWords {
             routes.send(share.movingTo(), word);
         }
         if (keep.ends()) {
-            open.remove(new ToGroup.KeepLease(share.id(), keep.token(), false));
-        } else if (room.tryCover(open.size() + 1)) {
-            open.add(word);
+            forget(keep.token());
+        } else if (room.tryCover(openByToken.size() + 1)) {
+            openByToken.put(keep.token(), word);
         }
+    }
+
+    void forget(long token) {
+        openByToken.remove(token);
+    }
+
+    boolean isOpen(long token) {
+        return openByToken.containsKey(token);
     }
 
     /** Notes that the process's bytes are arriving, but hold up its messages. */
@@ -45,7 +53,10 @@ final class LeaseWords {
         long nowMicros = routes.loop().nowMicros();
         if (nowMicros >= repeatAtMicros) {
             repeatAtMicros = nowMicros + REPEAT_MICROS;
-            open.forEach(word -> routes.leaseHolders().hear(word, routes.clock().running()));
+            openByToken
+                    .values()
+                    .forEach(word ->
+                            routes.leaseHolders().hear(word, routes.clock().running()));
         }
     }
 

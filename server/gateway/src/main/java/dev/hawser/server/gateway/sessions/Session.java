@@ -116,7 +116,8 @@ final class Session implements Caller, Fetches.Reader {
                 !shortcut);
         frames.suitClientOf(hello.newestVersion());
         this.committer = services.commits().newCommitter(this);
-        this.leaseProofs = new LeaseProofs(services.fetches(), this, committer, hello);
+        this.leaseProofs =
+                new LeaseProofs(services.fetches(), this, committer, hello, leaseWords, outlet.isWebSocket());
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
@@ -142,6 +143,7 @@ final class Session implements Caller, Fetches.Reader {
             }
         } else if (message instanceof ToGateway.Probe probe) {
             announcedSilenceMicros = 0;
+            leaseProofs.onProbe();
             frames.probed(probe.number());
             pulse(probe.number());
         } else if (message instanceof ToGateway.MayFallSilent notice) {
@@ -260,6 +262,8 @@ final class Session implements Caller, Fetches.Reader {
         if (share != null && identity.may(Right.WRITE, share.name())) {
             leaseWords.take(share, keep);
             leaseProofs.onOwnToken(keep.token());
+        } else {
+            leaseWords.forget(keep.token());
         }
     }
 
