@@ -20,4 +20,4 @@ On an idle machine the fetch then still failed beyond 55,000 items, and beyond 8
 
 With all three steps, the tester's Java case passed in one run on a shared machine. All 60 fetches succeeded while the queue grew to 89,828 items, and the slowest took 1.2 s.
 
-The last test of `remote.test.ts` failed until TypeScript had the third step too. It puts an append between the answers of each try, in place of a leader's pacing. Objects that are busy in two groups have [a page of their own](a-read-of-two-busy-groups-starves.md).
+"Steady appends do not starve a fetch whose last answer always comes late" in `remote.test.ts` failed until TypeScript had the third step too. It puts an append between the answers of each try, in place of a leader's pacing. Objects that are busy in two groups have [a page of their own](a-read-of-two-busy-groups-starves.md).

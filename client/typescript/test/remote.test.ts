@@ -227,3 +227,44 @@ test('steady appends do not starve a fetch whose last answer always comes late',
 
   expect(size, 'the fetch ends before the appends do').toBeLessThan(MOST_APPENDS);
 });
+
+/** Has the owner write a key just before it is first fetched, and passes all later fetches to the function. */
+async function losingOnce(
+  name: string,
+  later: (fetch: () => ReturnType<Fetcher['fetch']>) => ReturnType<Fetcher['fetch']>,
+) {
+  const { owner, stranger, share, remote } = await twoOn(name);
+  const keys = [...'abcdefgh'];
+  await owner.transact((tx) => keys.forEach((key) => share.map('slots').put(tx, key, 0)));
+  await stranger.transact((tx) => remote.counter('visits').add(tx, 1));
+  const fetch = Fetcher.prototype.fetch;
+  let hasLost = false;
+  const spy = vi.spyOn(Fetcher.prototype, 'fetch').mockImplementation(async function (this: Fetcher, need, ...rest) {
+    if (hasLost) return later(() => fetch.call(this, need, ...rest));
+    hasLost = need.selection.from.endsWith('h');
+    if (hasLost) await owner.transact((tx) => share.map('slots').put(tx, 'h', 1));
+    return fetch.call(this, need, ...rest);
+  });
+  onTestFinished(() => spy.mockRestore());
+  return (deadlineMs: number) =>
+    stranger.tryTransact((tx) => keys.map((key) => remote.map('slots').get(tx, key)), { deadlineMs });
+}
+
+// journal/bugs/a-transaction-loses-once-for-each-unopened-key.md
+test('a run that follows a loss fetches the keys of the last one together', async () => {
+  let [underWay, most] = [0, 0];
+  const readAll = await losingOnce('remote/again', (fetch) => {
+    most = Math.max(most, ++underWay);
+    return fetch().finally(() => underWay--);
+  });
+
+  expect(await readAll(60_000)).toMatchObject({ status: 'committed', value: [0, 0, 0, 0, 0, 0, 0, 1] });
+  expect(most).toBe(8);
+});
+
+// journal/bugs/a-dead-group-is-reported-as-a-conflict.md
+test('a call whose fetch is never answered is refused as unavailable, though it has lost before', async () => {
+  const readAll = await losingOnce('remote/silent', () => new Promise(() => {}));
+
+  expect(await readAll(4000)).toMatchObject({ status: 'refused', reason: 'unavailable' });
+});

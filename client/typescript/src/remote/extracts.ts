@@ -10,6 +10,8 @@ import { PartialCopy } from './partial-copy.js';
 /** No collection has this key, so its answer tells only of the share. */
 export const NOTHING = allOf('');
 const MAX_PLACES = 16_384;
+/** A gateway sets memory aside for each request. */
+const MOST_EARLY_REQUESTS = 256;
 
 /** What an attempt must know of a share. */
 export interface Place {
@@ -28,6 +30,8 @@ export type Response = 'answer' | 'refusal' | 'silence';
 export const isOutage = (failure: unknown): boolean => failure instanceof RefusedError && failure.reason !== 'denied';
 
 const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/${name}`;
+const labelOfNeed = ({ share, selection: { from, to, limit, backwards } }: Need): string =>
+  JSON.stringify([labelOf(share), from, to, limit, backwards]);
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
@@ -123,6 +127,11 @@ export interface Fetched {
 export class Extracts {
   readonly #byShare = new Map<string, Fetched>();
   readonly #answered: [Need, Incoming<'fetched'>][] = [];
+  /** The single objects that the call's last run has read, and that have not been asked for again. */
+  readonly #likely = new Map<string, Need>();
+  /** Requests for those. The run waits for none of them until it needs it. */
+  readonly #early = new Map<string, Promise<Incoming<'fetched'> | Error>>();
+  readonly #arrivedEarly: [Need, Incoming<'fetched'> | Error][] = [];
   #newest = 0;
   #isWhollyRenewed = false;
 
@@ -144,7 +153,35 @@ export class Extracts {
 
   /** Tells whether none of the answers is stale. It rejects only in an outage. */
   async fetch(needs: readonly Need[], timeoutMs: number): Promise<boolean> {
-    return this.#takeAll(needs, await Promise.all(needs.map((need) => this.#ask(need, timeoutMs))));
+    const expected = needs.map(labelOfNeed).filter((label) => this.#likely.delete(label) || this.#early.has(label));
+    if (expected.length > 0) this.#askEarly(timeoutMs);
+    const answers = await Promise.all(
+      needs.map((need) => this.#early.get(labelOfNeed(need)) ?? this.#ask(need, timeoutMs)),
+    );
+    for (const need of needs) this.#early.delete(labelOfNeed(need));
+    for (const [need, answer] of this.#arrivedEarly.splice(0)) {
+      // A setback counts only if the run does read that object.
+      if (!(answer instanceof Error) && this.#holds(answer) && this.#early.delete(labelOfNeed(need)))
+        this.#take(need, answer);
+    }
+    return this.#takeAll(needs, answers);
+  }
+
+  /** Takes those of a run that has lost. Its objects are asked for together, or the snapshot would be old before this run got any further. */
+  expectReadsOf(former: Extracts | undefined): this {
+    for (const [need] of former ? former.#answered : [])
+      if (need.selection.limit === 1 && need.selection !== NOTHING) this.#likely.set(labelOfNeed(need), need);
+    return this;
+  }
+
+  #askEarly(timeoutMs: number): void {
+    for (const [label, need] of this.#likely) {
+      if (this.#early.size >= MOST_EARLY_REQUESTS) return;
+      const asked = this.#ask(need, timeoutMs);
+      this.#likely.delete(label);
+      this.#early.set(label, asked);
+      asked.then((answer) => this.#arrivedEarly.push([need, answer])).catch(() => {});
+    }
   }
 
   #takeAll(needs: readonly Need[], answers: (Incoming<'fetched'> | Error)[]): boolean {

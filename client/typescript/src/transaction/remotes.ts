@@ -20,6 +20,7 @@ export class Remotes {
   /** What a run that lacked something starts again with, once that has been fetched. */
   #suspended: { snapshot: Snapshot; extracts: Extracts } | undefined;
 
+  #last: Extracts | undefined;
   readonly #glimpses = new Glimpses();
   #timeDenials = 0;
 
@@ -28,8 +29,13 @@ export class Remotes {
   newDraft(latest: Snapshot, id: TransactionId, run: number, otherForms: OtherForms): Draft {
     if (!this.hasFetched) this.#suspended = undefined;
     this.hasFetched = false;
-    const extracts = (snapshot: Snapshot) =>
-      (this.#suspended ??= { snapshot, extracts: new Extracts(this.fetcher, snapshot.time, false) }).extracts;
+    const extracts = (snapshot: Snapshot) => {
+      this.#suspended ??= {
+        snapshot,
+        extracts: new Extracts(this.fetcher, snapshot.time, false).expectReadsOf(this.#last),
+      };
+      return (this.#last = this.#suspended.extracts);
+    };
     return new Draft(this.#suspended?.snapshot ?? latest, id, run, otherForms, {
       extracts,
       suspects: this.#suspects,

@@ -12,8 +12,10 @@ import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -49,6 +51,11 @@ public final class Extracts {
         }
     }
 
+    private record Need(ShareIdentity share, Selection selection) {}
+
+    /** A gateway sets memory aside for each request. */
+    private static final int MOST_EARLY_REQUESTS = 256;
+
     private final Fetcher fetcher;
     private final boolean latest;
     private final long patienceMicros;
@@ -59,6 +66,12 @@ public final class Extracts {
 
     /** By share, a request that has failed or is stale. Each later read that needs more of that share meets it. */
     private final Map<ShareIdentity, Request> setbacks = new HashMap<>();
+
+    /** The single objects that the call's last run has read, and that have not been asked for again. */
+    private final Set<Need> likely = new LinkedHashSet<>();
+
+    /** Requests for those. The run waits for none of them until it needs it. */
+    private final Map<Need, Request> early = new HashMap<>();
 
     private int takenCount;
     private long time;
@@ -75,6 +88,13 @@ public final class Extracts {
         this.fetcher = fetcher;
         this.time = time;
         this.latest = latest;
+    }
+
+    /** Takes those of a run that has lost. Its objects are asked for together, or the snapshot would be old before this run got any further. */
+    public void expectReadsOf(Extracts former) {
+        former.requests.stream()
+                .filter(request -> request.selection.limit() == 1)
+                .forEach(request -> likely.add(new Need(request.share, request.selection)));
     }
 
     long time() {
@@ -185,7 +205,14 @@ public final class Extracts {
     }
 
     private void send(ShareIdentity share, Selection selection) {
-        requests.add(request(share, selection));
+        var need = new Need(share, selection);
+        Request sent = early.remove(need);
+        boolean isAsExpected = likely.remove(need) || sent != null;
+        requests.add(sent != null ? sent : request(share, selection));
+        for (var next = likely.iterator(); isAsExpected && next.hasNext() && early.size() < MOST_EARLY_REQUESTS; ) {
+            early.computeIfAbsent(next.next(), other -> request(other.share, other.selection));
+            next.remove();
+        }
     }
 
     private Request request(ShareIdentity share, Selection selection) {

@@ -254,7 +254,7 @@ final class Diagnosis {
             return refused(RefusalReason.UNAVAILABLE, "The cluster did not answer by the deadline.");
         } else if (stage == Stage.QUEUED && call.timing.hasWaitedForSession() && !calls.admission.viewStandsStill()) {
             return refused(RefusalReason.UNAVAILABLE, "It waited for a gateway, and then had no time for an answer.");
-        } else if (stage == Stage.FETCHING && obstacle == null) {
+        } else if (stage == Stage.FETCHING && (obstacle == null || isFetchStuck(roundTripMicros))) {
             return refused(
                     RefusalReason.UNAVAILABLE,
                     "It was still fetching from a share that is not open. Its group may be down, or a commit in doubt. Or the body reads too much, or other keys in each run.");
@@ -290,6 +290,11 @@ final class Diagnosis {
         return obstacle != null
                 ? aborted(obstacle)
                 : refused(RefusalReason.UNAVAILABLE, "Its attempts did not reach all their groups in time.");
+    }
+
+    /** No rival's turn holds a fetch up, so an earlier loss is not to blame for a long wait. */
+    private boolean isFetchStuck(long roundTripMicros) {
+        return call.timing.inStageMicros(calls.loop.nowMicros()) > calls.tuning.slowRunMicros() + 2 * roundTripMicros;
     }
 
     private Ending staleView() {

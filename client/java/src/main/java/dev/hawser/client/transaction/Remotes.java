@@ -17,6 +17,7 @@ final class Remotes {
     private final Fetcher fetcher;
     private final long allowedMicros;
     private @Nullable Extracts extracts;
+    private @Nullable Extracts former;
     private @Nullable View suspendedOn;
     private long snapshotTime;
     private int timeDenials;
@@ -35,6 +36,7 @@ final class Remotes {
             extracts().assumptions().takeUnchecked();
             return snapshot;
         }
+        former = extracts == null ? former : extracts;
         extracts = null;
         snapshotTime = latest.time();
         return latest;
@@ -42,6 +44,10 @@ final class Remotes {
 
     Extracts extracts() {
         extracts = extracts == null ? new Extracts(fetcher, snapshotTime, false, allowedMicros) : extracts;
+        if (former != null) {
+            extracts.expectReadsOf(former);
+            former = null;
+        }
         return extracts;
     }
 
