@@ -1,14 +1,14 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.TransactionOptions;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.SharedMap;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
