@@ -22,3 +22,5 @@
 | `SimulatedRecovery` | Each old file must still reach the subfolder unchanged, unless it is a segment that stays in the folder |
 | `Disaster` | It also has a consumer, which must get everything after a lossless recovery, and an error after a lossy one |
 | `WireVectorsTest`, `wire-vectors.test.ts`, `ScriptedCatalog` | They supply a new field and a new method |
+
+`MirrorTest.theRowsAddUpToTheYardsWhateverIsWrittenAndDeleted` begins with one more yard, whose container is older than the consumer. Its other steps and its assertion are unchanged.

@@ -75,7 +75,8 @@ final class Tokens {
 
     private void accept(@Nullable String token) {
         asking = false;
-        current = token == null ? current : token;
+        // A file is empty while a shell renews it.
+        current = token == null || token.isBlank() ? current : token;
         askAtMicros = loop.nowMicros() + periodMicros(current);
     }
 

@@ -102,11 +102,11 @@ public final class Mirror {
 
     /** The feed does not list the objects of a deleted share, so the rows so far must tell which containers leave. */
     private static void empty(String yard, Connection database, Moves moves) throws SQLException {
-        try (PreparedStatement query =
-                database.prepareStatement("SELECT container, to_slot FROM moves WHERE starts_with(to_slot, ?)"
-                        + " EXCEPT ALL SELECT container, from_slot FROM moves WHERE starts_with(from_slot, ?)")) {
+        try (PreparedStatement query = database.prepareStatement(
+                "SELECT container, slot FROM moves, LATERAL (VALUES (from_slot), (to_slot)) ends (slot)"
+                        + " WHERE starts_with(slot, ?) GROUP BY container, slot"
+                        + " HAVING max(serial) = max(serial) FILTER (WHERE slot = to_slot)")) {
             query.setString(1, Moves.slot(yard, ""));
-            query.setString(2, Moves.slot(yard, ""));
             try (ResultSet held = query.executeQuery()) {
                 while (held.next()) {
                     moves.leave(held.getString(1), held.getString(2));

@@ -3,6 +3,7 @@ package dev.hawser.examples.mirror;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
@@ -77,6 +78,7 @@ class MirrorTest {
                 Connection database = DriverManager.getConnection(url);
                 Statement sql = database.createStatement()) {
             Hawser planner = cluster.connect();
+            startAmidAStay(planner);
             for (int step = 0; step < 40; step++) {
                 String share = random.nextBoolean() ? "yard/A" : "yard/A:B";
                 String prefix = share.replace(":", "\\:") + ":";
@@ -119,6 +121,16 @@ class MirrorTest {
                     .containsExactlyInAnyOrderElementsOf(
                             expected.entrySet().stream().map(Object::toString).toList());
         }
+    }
+
+    /** The first that the mirror hears of this container is a departure. */
+    private static void startAmidAStay(Hawser planner) throws Exception {
+        SharedMap<String, Mirror.Container> slots = planner.create("yard/old").map("slots", Mirror.Container.class);
+        planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU9")));
+        planner.feed("mirror", "yard/*", Feed.Start.NOW);
+        planner.run(tx -> slots.delete(tx, "a"));
+        planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU9")));
+        planner.delete("yard/old");
     }
 
     @Test
