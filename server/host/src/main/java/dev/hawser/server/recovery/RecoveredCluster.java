@@ -42,7 +42,8 @@ public record RecoveredCluster(
         List<CarriedHistory.Kept> kept,
         long unreadAfter,
         List<Integer> roomy) {
-    static final String KIND = "recovered cluster of Hawser, format 2";
+    static final String KIND = "recovered cluster of Hawser, format 3";
+    private static final String EARLIER_KIND = "recovered cluster of Hawser, format 2";
 
     /** Keeps the files of a sealed folder elsewhere. */
     public interface Attic {
@@ -73,7 +74,8 @@ public record RecoveredCluster(
                         in.readVarint(),
                         in.readList(CarriedHistory.Kept::read),
                         in.hasMore() ? in.readVarint() : 0,
-                        in.hasMore() ? in.readList(ByteReader::readInt) : List.of()));
+                        in.hasMore() ? in.readList(ByteReader::readInt) : List.of()),
+                EARLIER_KIND);
     }
 
     /**

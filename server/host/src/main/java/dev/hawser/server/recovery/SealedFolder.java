@@ -32,7 +32,8 @@ public record SealedFolder(
         List<SealedLog> logs,
         List<HeldBlocks> history,
         long freeBytes) {
-    private static final String KIND = "sealed data folder of Hawser, format 1";
+    private static final String KIND = "sealed data folder of Hawser, format 2";
+    private static final String EARLIER_KIND = "sealed data folder of Hawser, format 1";
 
     /**
      * Seals a folder, unless it is sealed already, and writes it into an empty file. The caller must keep servers off it meanwhile.
@@ -84,7 +85,8 @@ public record SealedFolder(
                         in.readBoolean() ? Directory.read(in) : null,
                         in.readList(SealedLog::read),
                         in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
-                        in.hasMore() ? in.readVarint() : 0));
+                        in.hasMore() ? in.readVarint() : 0),
+                EARLIER_KIND);
     }
 
     public int server() {

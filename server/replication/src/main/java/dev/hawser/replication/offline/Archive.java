@@ -7,6 +7,7 @@ import dev.hawser.replication.checkpoint.Blocks;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -34,15 +35,15 @@ public record Archive(String name, Disk.File file) {
         return writer;
     }
 
-    /** Reads the manifest of a file of this kind. */
-    public <T> T readManifest(String kind, Function<ByteReader, T> decoder) throws IOException {
+    /** Reads the manifest of a file of this kind, or of an earlier one that the decoder takes too. */
+    public <T> T readManifest(String kind, Function<ByteReader, T> decoder, String... earlierKinds) throws IOException {
         String found;
         try {
             found = blockAt(0).readString();
         } catch (MalformedException e) {
             throw new IOException("%s is not a %s.".formatted(name, kind), e);
         }
-        if (!found.equals(kind)) {
+        if (!found.equals(kind) && !List.of(earlierKinds).contains(found)) {
             throw new IOException("%s is a %s, and not a %s.".formatted(name, found, kind));
         }
         try {
