@@ -16,6 +16,13 @@ Reports: K18. Harm: wrong answer. State: partly fixed.
 
 A gateway of 0.4.0 cannot name the commit, so until an upgrade has ended, the position after `seekAfter` is as bare as it was in that release, up to the first batch. An error there would stop working programs in a rolling upgrade.
 
+**Review** of the argument, by a reader who did not write it. It holds for the servers, but not for the call. These four were designed, and none was built.
+
+- Time could leap by the wall clock at each cold start. The answer would then rest on a clock, and a copy that holds lost commits would still not be told.
+- The call could refuse times from before its connection began. A program that connects before the cluster has passed the stored time again gets through, as the expected failure does.
+- It could take only the times that this connection's snapshots have told. That takes unbounded memory, or else refuses a right program whose copy is slow.
+- It could take the snapshot in place of its time. That closes the bug, since no stored number can then be given. But `seekAfter` a snapshot's time is a promise, and every program that follows the manual would have to change, though none of those has the bug.
+
 **For users.** A stored cluster time that is given to `seekAfter` after a rollback of all volumes can skip commits, so store the feed's position.
 
 **Test.** `WholeHistoryTest.thePositionAfterASeekToATimeIsRefusedAfterARollback`, and the expected failure `aBareTimeIsRefusedAfterARollback`.

@@ -16,6 +16,8 @@ Reports: K4. Harm: wrong answer. State: partly fixed.
 
 **Why no fix exists.** Take two runs that differ only in whether the consumer was created on the disks that were lost. The surviving disks are the same in both, and so is the later call of `feed`, since a program that relies on the acknowledged position stores nothing. One run demands an error and the other forbids it, as a new consumer must start without one. We break the second promise while the gap is retained. To break it for ever would make every new consumer fail for the rest of the cluster's life. A program that stores its position is always told.
 
+**Review** of the argument, by a reader who did not write it. It holds while `feed` creates consumers. These three were designed, and none was built. Telling every server of a new consumer does not reach a survivor that was down, nor an earlier backup, and waiting for all would stop creation while one is down. A separate call to create consumers changes nothing for a program that makes it at each start, so only operators could be allowed to, which breaks every program that reads the feed. Giving all new consumers the error after a restore would only move that case to the end of the retention, and fail each new program on a restored copy.
+
 **Test.** `FeedTest.aConsumerThatARecoveryHasLostIsToldOfTheGap`. `alsoIfItReturnsOnlyAfterTheGapHasExpired` is expected to fail.
 
 **For users.** A consumer that is newer than a restored backup, or that a recovery has lost and that stays away beyond the retention, starts anew with no error unless it stores its position.
