@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.FeedCommit;
+import dev.hawser.HistoryQuery;
 import dev.hawser.NotRetainedException;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.client.feed.MomentSearch;
+import dev.hawser.client.feed.Rewind;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.recovery.LeftHistory;
@@ -15,12 +20,17 @@ import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery keeps the history of every folder that is known to belong to the recovered log, and says what it leaves behind. */
 class RecoveredHistoryTest extends FeedStory {
@@ -99,6 +109,75 @@ class RecoveredHistoryTest extends FeedStory {
         assertThat(story.cluster.status().problems()).noneMatch(problem -> problem.contains("has missed"));
         assertThat(story.cluster.status().history().stores().stream().anyMatch(store -> store.refusesWrites()))
                 .isEqualTo(fullDisks == 3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSpanThatEndsAmongTheLostCommitsMeetsTheGap(int groups) {
+        story = new Scenario(3, 3, groups);
+        SimulatedClient client = story.connect();
+        write(client, 2, 10);
+        Instant sound = amidAPause();
+        story.cluster.server(1).kill();
+        Instant beforeTheLost = amidAPause();
+        write(client, 1, 10);
+        Instant afterTheLost = amidAPause();
+        client.process().kill();
+        Feeds feeds = recoverFromTheFirst();
+        HistoryQuery all = HistoryQuery.of("share0");
+
+        assertThat(HistorySearch.run(feeds, all.until(sound))).hasSize(2);
+        List<FeedCommit> listed = new ArrayList<>();
+        for (HistoryQuery query : List.of(
+                all.until(afterTheLost),
+                all.since(beforeTheLost),
+                all.since(beforeTheLost).until(afterTheLost))) {
+            assertThatThrownBy(() -> HistorySearch.run(feeds, query).forEach(listed::add))
+                    .isInstanceOf(NotRetainedException.class);
+        }
+        assertThat(listed).hasSize(2);
+        assertThatThrownBy(() -> story.await(MomentSearch.timeAt(afterTheLost, "share0", feeds)
+                        .thenCompose(time -> Rewind.to(time, "share0", feeds, feeds.loop()))))
+                .hasStackTraceContaining("NotRetainedException");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/history-until-hides-a-recoverys-loss.md",
+            withExceptions = AssertionError.class)
+    void soDoesOneThatEndsAtTheClusterTimeOfALostCommit() {
+        SimulatedClient client = story.connect();
+        story.cluster.server(1).kill();
+        story.passMillis(3_000);
+        write(client, 1, 10);
+        long lost = client.hawser().snapshot().time();
+        client.process().kill();
+        Feeds feeds = recoverFromTheFirst();
+
+        assertThatThrownBy(() -> HistorySearch.run(feeds, HistoryQuery.of("share0"), null, lost)
+                        .forEach(commit -> {}))
+                .isInstanceOf(NotRetainedException.class);
+    }
+
+    /** Returns feeds whose calls let the story go on while they wait. */
+    private Feeds recoverFromTheFirst() {
+        recover(1);
+        story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
+        story.passMillis(5_000);
+        Feeds real = withTrueClock(story.connect()).hawser().feeds();
+        return new Feeds(real.loop(), real.asker(), real.fetcher(), new Feeds.Waiter() {
+            @Override
+            public <T> T await(Supplier<CompletableFuture<T>> question) {
+                return story.await(question.get());
+            }
+        });
+    }
+
+    private Instant amidAPause() {
+        story.passMillis(3_000);
+        Instant now = Instant.EPOCH.plus(story.cluster.timeline().nowMicros(), ChronoUnit.MICROS);
+        story.passMillis(3_000);
+        return now;
     }
 
     @Test

@@ -65,11 +65,13 @@ record TimeFinder(
             }
         }
         long start = Math.max(wholeAfter, provenance.pastStart());
+        boolean takesTwo = wireVersion >= ToProcess.TimeFound.FIRST_VERSION_WITH_TWO_TIMES;
         if (laterAfter < start) {
             // A commit before the start was stamped later. Only a clock that went back can have found a time after it.
             answer.accept(new ToProcess.NotRetained(find.request(), start));
+        } else if (!takesTwo && mayHaveLossBetween(laterAfter, time)) {
+            answer.accept(new ToProcess.NotRetained(find.request(), time));
         } else if (time >= start) {
-            boolean takesTwo = wireVersion >= ToProcess.TimeFound.FIRST_VERSION_WITH_TWO_TIMES;
             answer.accept(new ToProcess.TimeFound(find.request(), time, takesTwo ? Math.min(time, laterAfter) : time));
         } else if (time >= Math.max(wholeAfter, 2) && provenance.restoredAt() > 0) {
             findInQuietAfter(time);
@@ -77,6 +79,11 @@ record TimeFinder(
             // A group that lacks the moment had not passed the start of its history then.
             answer.accept(new ToProcess.NotRetained(find.request(), start));
         }
+    }
+
+    private boolean mayHaveLossBetween(long after, long through) {
+        return exchange.catalog.lineage().leaps().stream()
+                .anyMatch(leap -> after < leap && leap <= Math.min(through, provenance.outcomesFrom()));
     }
 
     /** The stores answer with the start of a quiet spell. That may be a restore's last commit, and then the moment has all of the restore. */

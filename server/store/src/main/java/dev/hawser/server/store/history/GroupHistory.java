@@ -109,7 +109,11 @@ final class GroupHistory {
             Summary waiting = idle;
             if (summary.after() < (waiting == null ? writtenThrough() : waiting.through())) {
                 fitIntoHoles(block, next);
-            } else if (waiting != null && summary.isEmpty() && summary.after() == waiting.through()) {
+            } else if (waiting != null
+                    && summary.isEmpty()
+                    && summary.after() == waiting.through()
+                    && !summary.hasLeap()) {
+                // A recovery's leap is kept apart, so that the files tell at which time of day the old log ended.
                 idle = waiting.plus(summary);
             } else {
                 takeIdle(next);

@@ -398,7 +398,7 @@ public final class HistoryService {
             boolean mayBeMended = mayBeFetched(history) || mayBeReplayed(history);
             send(
                     ToHistory.ofLane(server, find.lane()),
-                    new TimeSearch(history, find).answer(mayBeMended, lacking(find.request(), history)));
+                    new TimeSearch(history, find, catalog).answer(mayBeMended, lacking(find.request(), history)));
         } else if (message instanceof ToHistory.AskBlocks ask) {
             Slice blocks = historyOf(ask.group()).blocksIn(new Hole(ask.after(), ask.through()), ask.maxBytes());
             send(ToHistory.ofStore(server), new ToHistory.Blocks(ask.request(), blocks));

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Lineage;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -41,6 +42,11 @@ record Summary(
     /** Returns a time that is no lower than any commit up to its end. */
     long endTime() {
         return Math.max(Math.max(startTime, settled), highest.time());
+    }
+
+    /** Tells whether a recovery has made the time leap within it. */
+    boolean hasLeap() {
+        return endTime() - startTime >= Lineage.LEAP_MICROS;
     }
 
     /** Returns the summary of these blocks and those that follow them. */

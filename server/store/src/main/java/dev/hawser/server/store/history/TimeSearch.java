@@ -3,6 +3,7 @@ package dev.hawser.server.store.history;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.ToHistory;
 import java.io.IOException;
@@ -18,8 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a time of day in a group's history. Clocks can go back, and a commit across groups is recorded only with its decision. So commits that were stamped by then may follow some that were stamped
  * later. It finds both the last of the former and the first of the latter.
+ *
+ * <p>The commits that a recovery has lost count as lying at its gap. So a reader that wants all up to a moment among them meets that gap.
  */
-record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
+record TimeSearch(GroupHistory history, ToHistory.FindTime find, Catalog catalog) {
+    /** An earlier gateway would let a client of version 8 start after the gap. */
+    private static final int FIRST_VERSION_WITH_LOST_MOMENTS = 10;
+
     /** Takes whether the holes before the last run may yet be filled, and the answer for a moment that is not in the history. */
     ToHistory answer(boolean mayBeMended, ToHistory lacking) throws IOException {
         List<GroupHistory.Run> runs = history.runs();
@@ -35,12 +41,26 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
             }
             long before = timeBefore(laterBatch, run);
             long time = withAllStampedByThen(before, run);
-            if (time > 0) {
+            if (before > 0 && next < last && laterBatch != null && followsLoss(laterBatch, run, runs.get(next + 1))) {
+                HistoryPosition lastSure = HistoryPosition.after(before);
+                return reaching(
+                        runs.get(next + 1).startTime(),
+                        Objects.requireNonNullElse(firstLaterCommit(run.segments()), lastSure)
+                                .min(lastSure));
+            } else if (time > 0) {
                 // If the run begins after the moment, so may commits that are gone.
                 return reaching(time, before == 0 ? HistoryPosition.START : firstLaterCommit(run.segments()));
             }
         }
         return mayBeMended ? reaching(0, null) : lacking;
+    }
+
+    /** Tells whether the batch is the leap of the recovery that has left the gap between two runs. */
+    private boolean followsLoss(Summary batch, GroupHistory.Run run, GroupHistory.Run next) {
+        return catalog.clusterVersion() >= FIRST_VERSION_WITH_LOST_MOMENTS
+                && batch.hasLeap()
+                && run.settled() - batch.endTime() < Lineage.LEAP_MICROS
+                && catalog.lineage().marksLoss(run.settled(), next.startTime());
     }
 
     /** Returns how far the group had come before its first later batch, if it has one, or 0 if that lies before the run. */
@@ -58,8 +78,7 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find) {
 
     /** Of a run's start only the cluster time is known, which tells how long the first block has lasted, unless a recovery has made it leap. */
     private static boolean spans(Summary first, long timeOfDayMicros) {
-        long lastedMicros = first.endTime() - first.startTime();
-        return first.timeOfDayMicros() - timeOfDayMicros < (lastedMicros < Lineage.LEAP_MICROS ? lastedMicros : 0);
+        return first.timeOfDayMicros() - timeOfDayMicros < (first.hasLeap() ? 0 : first.endTime() - first.startTime());
     }
 
     private @Nullable Summary firstLaterBatch(List<Segment> segments) throws IOException {
