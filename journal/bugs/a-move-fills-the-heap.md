@@ -10,7 +10,7 @@ Reports: K7 S4. Harm: hang. State: fixed.
 
 **Fix.** A target that holds a partial copy when the cluster is full asks the source to call the move off, and then frees the copy. `hawser move` fails if the share has not arrived. The balancer rests for an hour after one of its moves was called off, unless a new share becomes hot.
 
-**Cost.** A new message between groups. New data is still refused for the moment between the full heap and the freeing. A move is also called off if other data fills the heap.
+**Cost.** A new message between groups. New data is still refused for the moment between the full heap and the freeing. A move is also called off if other data fills the heap of one of the target's stores.
 
 **Test.** `MoveThatFillsTheHeapTest`, the first reproduction, which failed before the fix. The balancer's rest and the command's failure have no test.
 

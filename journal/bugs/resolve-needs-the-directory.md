@@ -18,19 +18,21 @@ A fence that comes first in group 1's log thus binds the new groups, and one tha
 No message passes, so the resolver's side is the same whether or not that happens, and either final answer is wrong in one of the two runs.
 A new cluster puts the directory and group 1 on the same stores, so losing those is this case until the replicas have moved apart. This part is among the [known limits](../../docs/limits.md#limits-of-the-design).
 
-**What is left to try.** The directory is still needed in a cluster that has never had a share, and in two more cases in which the gateway cannot rule out an unknown group.
-One is a growth that group 1 has logged and the gateway has not seen take place. If the order failed, that lasts until the cluster has that many groups. The other is a cluster whose group 1 has ever been forced, and may have lost that number, or which has grown since a force of the directory, and may have given a group's number out twice.
-The directory could tell group 1 the true number afresh. It would first have to rule out every growth that group 1 has already answered for. We have not built that.
-It would not help while the growth is under way. The directory may then be merely cut off, and have added the group, where the id may have committed. The gateway gets the same messages if it has not.
+**After a failed growth or a force.** Group 1's number stayed too high for good if the growth then failed. It was also useless if an earlier release had forced group 1, or had grown after a force of the directory. `resolve`, `find` and the history then needed the directory.
+From version 10, a leader of group 1 whose number has been above the directory's for some seconds has the directory count its groups. The directory first begins a new era, which voids every answer that group 1 has given. The leader logs the count, unless it has been told of another growth since it asked. A gateway whose copy is of format 5 takes no such number, as a force may have lost a group that it counts.
+
+**What is left.** While a growth is under way, and until that count, the directory is still needed. It may be merely cut off, and have added the group, where the id may have committed. The gateway gets the same messages if it has not.
+It is also needed in a cluster that has never had a share, where a restore may have begun. We have not changed that, since no work can have been done there.
 
 **Cost.** Groups can be added only while group 1 has a leader, and that takes one repeat longer. A `resolve` without the directory begins after 0.2 s, and shuts the id as any other does.
 `FindCommit` between servers is new, `AskFenced` and `Fenced` have one more number, as has a group's checkpoint, and the logs of groups and of the directory each have a new command. Each gateway thread asks about 128 ids a tick at most, and only once the directory has been slow.
+`CountGroups`, `GroupsCounted` and `SettleGroups` are new in version 10. Each count takes one of the 1,024 eras that the directory remembers.
 
 **Test.** In `IdsBesideALostGroupTest`, `aCommitInAHealthyGroupResolves` and `anUnusedIdResolvesWhileOnlyTheDirectoryIsDown` failed before their fixes. `andStaysShutInAGroupThatIsAddedLater` fails if the directory does not ask group 1.
-`ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
+`ResolveTest` and `ApplierTest` have the cases in which group 1 must not stand in. `andIfAGrowthHasFailedBefore` and `andStaysShutIfThatGrowthIsRepeated` failed before the count was built. For a past force, only `ApplierTest` has it. `andIfTheDirectoryWasLostWhileItAddedOne` is expected to fail.
 On six real stores, two of the directory's three were killed. Ten unused ids resolved, ten were adopted, twenty races of maker and adopter each had one commit, and the first twenty stayed shut in a group that was added later.
 
-**For users.** While the directory is down, `resolve` of an id that has not committed says unknown, and `find` on a plain index fails, if adding a group was begun and not completed, or if an earlier release had forced group 1.
+**For users.** While the directory is down, `resolve` of an id that has not committed says unknown, and `find` on a plain index fails, if it was lost while a group was being added.
 
 **Review** of the search for commits. A tester took the directory away five times from real clusters with one and with three replicas, under load and moves, and mostly paused another store as well. Another process resolved the newest ids meanwhile. It got 388 answers of *committed* during the outages, and otherwise only *unknown*, and the checker found none at odds with the outcomes, later answers or the data. Adoptions, forces and restores were not run.
 
@@ -48,5 +50,5 @@ A group's number that is given out twice was only read, as were wide fences and 
 - Beside a lost data group, the argument holds for an id whose attempt may have reached that group. It need not even commit during the cut, which takes a majority of the stores: it may have committed just before.
 - For an id that was never used, that is a limit of this protocol and not of every one. If each attempt first recorded its id and its groups durably on a majority of the stores, a resolver could fence the id there. Every commit would pay for a second durable write.
 - The argument for a growth that is under way holds in the same way.
-- A growth that has failed, a forced group 1 and a cluster without shares have no such argument. They have a fix left to try, as said above.
+- A growth that has failed, a forced group 1 and a cluster without shares have no such argument. The first two have since been fixed.
 - This page once said that `locate` must need the directory. That was wrong, and [it is fixed](locate-needs-the-directory.md).

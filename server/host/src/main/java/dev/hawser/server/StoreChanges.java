@@ -51,10 +51,7 @@ final class StoreChanges {
         if (leadsDirectory && layout.storeSet().isChanging()) {
             finishChange(layout.highestGroup());
         } else if (leadsDirectory) {
-            beginChange(
-                    layout,
-                    directory.provenance().succession() != null
-                            && layout.storeSet().isFirst());
+            beginChange(directory);
         }
     }
 
@@ -64,8 +61,11 @@ final class StoreChanges {
         }
     }
 
-    private void beginChange(Layout layout, boolean isJustRecovered) {
-        List<Integer> next = layout.nextStores(control.paths().liveness()::isUp);
+    private void beginChange(Directory directory) {
+        Layout layout = directory.layout();
+        boolean isJustRecovered =
+                directory.provenance().succession() != null && layout.storeSet().isFirst();
+        List<Integer> next = directory.nextStores(control.paths().liveness()::isUp);
         if (version != 0 && next.equals(layout.storeSet().members())) {
             return;
         }

@@ -165,7 +165,7 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Comes before all other changes of a leader. See {@link History}. */
+    /** Comes before all other changes of a leader, and before each {@link CountGroups}. See {@link History}. */
     record BeginEra(long era) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -343,6 +343,19 @@ public sealed interface Command extends Message {
         @Override
         public void write(ByteWriter out) {
             out.writeByte(58).writeVarint(birth).writeVarint(groups);
+        }
+    }
+
+    /** Changes nothing. The leader begins an era before it, which voids group 1's answers, and then tells that group the highest number. */
+    record CountGroups() implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(226);
         }
     }
 
@@ -970,6 +983,7 @@ public sealed interface Command extends Message {
             case 91 -> new CreateIndex(IndexDefinition.read(in), in.readVarint());
             case 92 -> new DropIndex(in.readString(), in.readVarint());
             case 160 -> new Dated(Chronicle.Dating.read(in), read(in));
+            case 226 -> new CountGroups();
             case 161 -> new ReadChronicle(in.readVarint());
             case 210 -> new EndShortOwners(in.readVarint());
             case 90 -> new SetReadOnly(ReadOnly.read(in));

@@ -7,6 +7,7 @@ import dev.hawser.Outcome;
 import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -15,6 +16,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.Wiretap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -29,7 +31,7 @@ class IdsBesideALostGroupTest {
     private final Scenario story = new Scenario(3, 3, 3);
     private final SimulatedClient minter = story.connect(HEALTHY);
     private final SimulatedClient other = story.connect(HEALTHY);
-    private final TransactionId id = minter.hawser().newTransactionId();
+    private TransactionId id = minter.hawser().newTransactionId();
 
     @ParameterizedTest
     @ValueSource(ints = {Directory.GROUP, 1, 3})
@@ -81,6 +83,46 @@ class IdsBesideALostGroupTest {
         lose(Directory.GROUP);
 
         assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+    }
+
+    @Test
+    void andIfAGrowthHasFailedBefore() {
+        failToGrow();
+        lose(Directory.GROUP);
+
+        assertThat(resolve()).isInstanceOf(Resolution.NothingWritten.class);
+        awaitEnd(other.hawser().feeds().page("*", HistoryPosition.after(1)));
+    }
+
+    /** The directory had group 1's answer for this very growth, and must ask again. */
+    @Test
+    void andStaysShutIfThatGrowthIsRepeated() {
+        failToGrow();
+        id = minter.hawser().newTransactionId();
+
+        andStaysShutInAGroupThatIsAddedLater();
+    }
+
+    @Test
+    void aLateCountOfTheGroupsDoesNotHideOneThatWasAddedSince() {
+        List<Runnable> counts = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.GroupsCounted);
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.GroupsCounted);
+        failToGrow();
+        awaitEnd(grow());
+        mend.run();
+        assertThat(counts).isNotEmpty();
+        List.copyOf(counts).forEach(Runnable::run);
+        story.passMillis(3_000);
+        List<Integer> named = new ArrayList<>();
+        Wiretap.lose(
+                story.cluster,
+                (to, message) -> message instanceof ToLane.Fenced fenced
+                        && fenced.group() == 1
+                        && !named.add(fenced.mostGroups()));
+
+        resolve();
+
+        assertThat(named).containsOnly(4);
     }
 
     @Test
@@ -178,6 +220,19 @@ class IdsBesideALostGroupTest {
 
     private CompletableFuture<String> grow() {
         return other.hawser().adminAsync("grow", Json.write(Order.forGroups(4)));
+    }
+
+    private void failToGrow() {
+        List<Object> asked = new ArrayList<>();
+        Runnable unhook = Wiretap.lose(
+                story.cluster, (to, message) -> message instanceof ToGroup.AskFenced && !asked.add(message));
+        CompletableFuture<String> growth = grow();
+        story.cluster.await(() -> !asked.isEmpty(), Micros.ofSeconds(1), () -> "group 1 is told of the growth");
+        unhook.run();
+        awaitEnd(minter.hawser().adminAsync("start-read-only", "{}"));
+        assertThatThrownBy(() -> awaitEnd(growth)).hasStackTraceContaining("no group can be added");
+        awaitEnd(minter.hawser().adminAsync("stop-read-only", "{}"));
+        story.passMillis(15_000);
     }
 
     private Resolution resolveAfterALossInAGrowth() {

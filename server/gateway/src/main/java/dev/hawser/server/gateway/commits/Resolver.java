@@ -179,9 +179,14 @@ public final class Resolver {
             }
         }
 
-        /** A restore could bring the id's commit. And a birth from the future would shut honest ids out of every later group. */
+        /**
+         * A restore could bring the id's commit. A copy of format 5 may count a group that a force has since lost. And a birth from the
+         * future would shut honest ids out of every later group.
+         */
         private boolean mayDoWithoutDirectory() {
-            return catalog.isPastRestoring() && id.birth() <= routes.clock().now();
+            return catalog.isPastRestoring()
+                    && catalog.storeSet().version() > 0
+                    && id.birth() <= routes.clock().now();
         }
 
         void onRefusedByDirectory(Problem problem) {

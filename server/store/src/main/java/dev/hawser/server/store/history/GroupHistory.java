@@ -346,7 +346,7 @@ final class GroupHistory {
                 next.through(),
                 before.startTime,
                 Math.max(before.settled, next.settled()),
-                Math.max(before.expectedGroups, next.expectedGroups()));
+                next.expectedGroups());
         runs.add(run);
         return run;
     }

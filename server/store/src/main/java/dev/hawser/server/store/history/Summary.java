@@ -61,7 +61,7 @@ record Summary(
                 next.through,
                 startTime,
                 Math.max(settled, next.settled),
-                Math.max(expectedGroups, next.expectedGroups),
+                next.expectedGroups,
                 next.timeOfDayMicros,
                 lowest.min(next.lowest),
                 highest.max(next.highest),

@@ -2,8 +2,6 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.directory.Directory;
-import dev.hawser.server.directory.group.DirectoryMachine;
 import dev.hawser.server.peers.Question;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
@@ -49,21 +47,6 @@ final class LoggedAnswers {
     void findCommit(Mailbox lane, Question question) {
         if (state.findingOn(question, context.group()).finding() == ToLane.Finding.COMMITTED) {
             answerAfterLogging(lane, question, null);
-        }
-    }
-
-    /** Each fence in the log either comes before this, and is told, or comes after it, and its answer names the new groups. So does each page of the history. */
-    void tellFences(int server, ToGroup.AskFenced ask) {
-        if (!batcher.isFull()) {
-            var directory = new Mailbox(server, Mailbox.Kind.GROUP, Directory.GROUP);
-            batcher.log(
-                    new Command.ExpectGroups(ask.groups()),
-                    Haste.NEXT,
-                    unused -> context.courier()
-                            .send(
-                                    directory,
-                                    DirectoryMachine.recalledFence(
-                                            ask, Math.max(state.fencedThrough(), state.last()))));
         }
     }
 

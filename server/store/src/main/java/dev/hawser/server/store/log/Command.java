@@ -241,6 +241,14 @@ public sealed interface Command {
         }
     }
 
+    /** Notes, in group 1, that the directory has so many groups, and has given up every growth that was expected. */
+    record SettleGroups(int groups) implements Command {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(227).writeVarint(groups);
+        }
+    }
+
     /** Notes that the set of stores has this version, so that the time rounds of earlier ones no longer hold. */
     record NoteStoreSet(int version) implements Command {
         @Override
@@ -472,6 +480,7 @@ public sealed interface Command {
             case 45 -> new Age(in.readVarint(), in.readVarint(), in.readVarint());
             case 71 -> new WideFence(in.readVarint(), in.readVarint());
             case 80 -> new NoteStoreSet(in.readInt());
+            case 227 -> new SettleGroups(in.readInt());
             case 72 -> new ExpectGroups(in.readInt());
             case 91 -> new EnforceIndexes(Indexes.read(in));
             case 90 -> new SetReadOnly(ReadOnly.read(in));

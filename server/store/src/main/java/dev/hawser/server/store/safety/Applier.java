@@ -166,6 +166,9 @@ public final class Applier {
             state.ledger.recordWideFence(fence.owner(), fence.birth());
         } else if (command instanceof Command.ExpectGroups expect) {
             state.expectedGroups = Math.max(state.expectedGroups, expect.groups());
+        } else if (command instanceof Command.SettleGroups settle) {
+            state.expectedGroups = settle.groups();
+            state.pastForces.onGroupsCounted();
         } else if (command instanceof Command.NoteStoreSet note) {
             state.storeSetVersion = Math.max(state.storeSetVersion, note.version());
         } else if (command instanceof Command.Adopt adopt) {

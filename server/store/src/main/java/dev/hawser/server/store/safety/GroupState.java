@@ -460,9 +460,9 @@ public final class GroupState extends GroupView {
                 .plus(returned.of(prepared.id().id(), prepared.id().number()));
     }
 
-    /** See {@link ToLane.Fenced}. A past force may have taken the news of a growth. */
+    /** See {@link ToLane.Fenced}. */
     public int mostGroups() {
-        return pastForces.exist() ? Integer.MAX_VALUE : expectedGroups;
+        return pastForces.mayHideGroups() ? Integer.MAX_VALUE : expectedGroups;
     }
 
     /** Tells what became of an id, which must have been fenced: for the question's adopter, or without one, for good. */

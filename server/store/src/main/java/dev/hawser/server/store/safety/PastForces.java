@@ -21,6 +21,7 @@ public final class PastForces {
     /** The latest term whose leader had set aside all shares that a force had brought back. */
     private int checkedTerm;
 
+    /** The term of the last era of format 5, or 0 once the groups have been counted since. */
     private int eraTerm;
 
     /** The term of the first era after the last force, or 0. */
@@ -37,6 +38,15 @@ public final class PastForces {
     /** Tells whether the group may still serve shares that had left it before the last force. */
     public boolean areUnfinished() {
         return checkedTerm < forcedTerm;
+    }
+
+    /** Tells whether a force may have taken the news of a growth. */
+    boolean mayHideGroups() {
+        return exist() && eraTerm != 0;
+    }
+
+    void onGroupsCounted() {
+        eraTerm = 0;
     }
 
     /** Notes that a recovery has settled every share. */

@@ -259,6 +259,11 @@ class ApplierTest {
         group.restartFromCheckpoint();
 
         assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(Integer.MAX_VALUE);
+
+        group.apply(new Command.SettleGroups(3));
+        group.restartFromCheckpoint();
+        assertThat(group.state().findingOn(question, 1).mostGroups()).isEqualTo(3);
+        assertThat(group.state().pastForces().exist()).isTrue();
     }
 
     @Test
