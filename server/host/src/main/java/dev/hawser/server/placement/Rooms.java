@@ -56,15 +56,16 @@ public final class Rooms {
         return misfits;
     }
 
-    /** Returns the stores that would be short of room if there were so many groups. Zones may give a store more than an even part. */
+    /** Returns the stores that would get replicas and be short of room if there were so many groups. Zones may give a store more than an even part. */
     public List<Integer> tooSmallFor(int groups) {
         long added = Math.max(0, groups - layout.groupCount());
         return layout.activeStores().stream()
+                .filter(layout.foundersOfGrowthTo(groups)::contains)
                 .filter(store -> {
                     Room room = paths.liveness().roomOf(store);
                     long replicas = mostReplicasOn(store, added);
                     long moreBytes = arrivingBytes(store, room) + replicas * room.bytesPerReplica();
-                    return added > 0 && !room.staysBelow(Heap.WARN_PERCENT, moreBytes);
+                    return !room.staysBelow(Heap.WARN_PERCENT, moreBytes);
                 })
                 .toList();
     }

@@ -38,7 +38,7 @@ public final class Splitter {
     /** A calm look takes back so many busy ones, so bursts do not add up. */
     private static final int CALM_WEIGHT = 3;
 
-    /** Data does not come and go as load does, and nothing can move once a heap is full. So such a look counts for this many. */
+    /** Data does not come and go as load does, and new data is refused once a heap is full. So such a look counts for this many. */
     private static final int FILLING_WEIGHT = 4;
 
     /** A store of both groups holds twice only the shares that are moving, and as many that the source has yet to free. */
@@ -214,8 +214,8 @@ public final class Splitter {
                 "server %d, which would lead the other half, is slow",
                 leader);
         Refusal.unless(
-                !paths.liveness().fullestHeap(Heap.Level.ROOMY).isAtLeast(Heap.Level.FULL),
-                "no share can move while a heap is full; raise 'memory', or delete data");
+                !paths.liveness().fullestHeap(Heap.Level.ROOMY).isAtLeast(Heap.Level.OVERFULL),
+                "no share can move while a heap is overfull; raise 'memory', or delete data");
         var rooms = new Rooms(layout, paths);
         List<Integer> cramped = target.wanted().stream()
                 .filter(store -> need.filling.contains(store)

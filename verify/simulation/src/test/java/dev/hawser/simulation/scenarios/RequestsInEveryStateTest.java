@@ -10,9 +10,12 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.RestoreStep;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocation;
@@ -81,6 +84,7 @@ class RequestsInEveryStateTest {
     void andSoItIsWithAnOperatorsCommands(State state) {
         enter(state);
         story.passMillis(3_000);
+        assertThatNoStepOfARestoreIsTaken(state);
         Map<String, Object> commands = new LinkedHashMap<>();
         List.of("status", "shares", "indexes", "revocations").forEach(name -> commands.put(name, Map.of()));
         commands.put("create-index", index("more"));
@@ -179,6 +183,26 @@ class RequestsInEveryStateTest {
         });
 
         assertThat(HistorySearch.run(feeds, HistoryQuery.of("yard/open"))).hasSize(1);
+    }
+
+    /** A cluster that has had shares refuses them all, and says why if it has its directory. */
+    private void assertThatNoStepOfARestoreIsTaken(State state) {
+        Order restore = Order.forBackup(5, Micros.ofSeconds(1_000_000));
+        var billing = new ConsumerEntry("billing", 9, "yard/*", 7, "ann", HistoryPosition.START);
+        String dropIndex = Json.write(new RestoreStep(5, 0, "drop-index", Json.write(index("numbers"))));
+        for (Supplier<CompletableFuture<?>> step : List.<Supplier<CompletableFuture<?>>>of(
+                () -> operator.send("begin-restore", restore),
+                () -> client.hawser().adminAsync("restore-step", dropIndex),
+                () -> client.hawser().feeds().restore(5, billing),
+                () -> operator.send("confirm-restore", restore),
+                () -> operator.send("finish-restore", restore))) {
+            assertThat(story.cluster.<String>await(
+                            step.get().handle((reply, refusal) -> String.valueOf(refusal)),
+                            Micros.ofSeconds(11),
+                            "the step is answered by its deadline"))
+                    .contains(state.failingCommands.equals(ALL_BUT_STATUS) ? "UnavailableException" : "restored");
+        }
+        assertThat(client.hawser().snapshot().time()).isLessThan(Micros.ofSeconds(1_000_000));
     }
 
     private void enter(State state) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.GroupContext;
@@ -39,7 +40,8 @@ final class RoomForArrivals {
     }
 
     boolean isLeftFor(SharePiece piece) {
-        if (context.heap().isClusterFull()) {
+        // Other stores may be full, since a move is how they get room.
+        if (context.heap().clusterLevel().isAtLeast(Heap.Level.OVERFULL)) {
             return false;
         } else if (objectBytes >= 0 && fits(piece)) {
             return true;
