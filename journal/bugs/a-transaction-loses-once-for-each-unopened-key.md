@@ -1,8 +1,10 @@
 # A transaction on many busy keys of an unopened share starved
 
-Reports: a tester. Harm: broken promise. State: fixed.
+Reports: a tester. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the clients.
+
+**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, can be aborted as a conflict on a slow link or a busy machine.
 
 **How it showed.** A transaction read 200 keys of an unopened share, each of which was written once a second. In both clients it was aborted as `CONFLICT` after 10 s.
 
@@ -14,4 +16,6 @@ Going on after a stale fetch would show a body two moments. Claiming the whole m
 
 **Cost.** A run that reads other keys than the last may fetch up to 256 objects in vain. Keys that change within every round trip still take a run each, though a run now takes a few round trips in all.
 
-**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, and "a run that follows a loss fetches the keys of the last one together" in `remote.test.ts`. Both failed before the fix.
+**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, and "a run that follows a loss fetches the keys of the last one together" in `remote.test.ts`. Both failed before the fix. `alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline` is expected to fail.
+
+**What is left.** Such a call still needs a dozen runs or more. In the tester's case, where all six calls had starved, five committed on three cores, and two when other clusters shared those cores. Claiming the whole map after several losses has not been tried.

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction on a share that is not open loses to that share's writers. */
 class LosingOnARemoteShareTest {
@@ -25,8 +26,20 @@ class LosingOnARemoteShareTest {
 
     @Test
     void itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond() {
+        assertThatItCommitsFromADistanceOf(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-transaction-loses-once-for-each-unopened-key.md",
+            withExceptions = AssertionError.class)
+    void alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline() {
+        assertThatItCommitsFromADistanceOf(12);
+    }
+
+    private void assertThatItCommitsFromADistanceOf(int millis) {
         story.await(owner.hawser().runAsync(tx -> IntStream.range(0, KEYS).forEach(key -> slots.put(tx, key, 0))));
-        story.cluster.links().lengthen(stranger.name(), Micros.ofMillis(3));
+        story.cluster.links().lengthen(stranger.name(), Micros.ofMillis(millis));
 
         var call = stranger.hawser()
                 .runAsync(tx -> slots.put(
