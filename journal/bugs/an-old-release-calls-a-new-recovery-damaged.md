@@ -12,4 +12,4 @@ Reports: a trial with mixed releases. Harm: broken promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** None, as it takes the earlier release's own command.
+**Test.** None in CI, as it takes the earlier release's own command. By hand, 0.4.0 now names both formats, and this release builds from and installs the files of 0.4.0.
