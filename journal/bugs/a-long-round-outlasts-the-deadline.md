@@ -17,4 +17,7 @@ Reports: K20. Harm: broken promise. State: open.
 **Why no fix keeps the promises.** Twelve writers that each hold the key for 0.6 s, once in every deadline of 10 s, take 72% of its time in any order. The promises give slow writers a third, and say that throughput holds. A third is five or six such turns in a deadline, so the other calls must run out of time.
 None of those processes starves, as each keeps its place. A single burst of slow writers could be served on credit, which was not tried.
 
+**Review.** A second reader checked the argument against `Rests` and the promises, and it holds. It does not even rest on turns: a distant writer's commit arrives a round trip after the state that it read, and no other write may fall in between. So twelve of them take 7.2 s in any serializable design.
+Promise 98 gives them 3.3 s of each deadline, and the guide says that such writers need a deadline to match. Credit for a burst would break that third too. So the expected failure can pass only if that promise is given up.
+
 **Test.** `SlowHolderTest.noDistantWriterRunsOutOfTimeWhileNearOnesPassAgainAndAgain` is expected to fail.

@@ -13,14 +13,16 @@ The last vote now goes to a group with a computed update, a change of a list or 
 
 With that alone the tester's script still had 365 aborts in 21,000 calls, on a busy machine. A group that waits too long for the other's vote prepares the update, and those that met its mark then took their turns one at a time. So the first turn of a call that only updates is now one that others can share, in both clients.
 
-**Cost.** An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. A commit across groups that sets fields takes its votes in two steps, as one with a computed update did. No format has changed.
+On a saturated machine votes are always late, so the last voter stopped waiting after 0.2 s each time, and kept leaving marks. It now waits for up to 2 s while the other groups go on voting on other attempts. With 600 writers on four busy cores, 5 of 2,597 commits needed a second attempt, against 559 of 2,244.
 
-**What is left.** The script still shows the bug on a saturated machine, with 228 aborts in 18,000 calls. The likely cause is that votes there are always late, so the last voter keeps leaving marks.
+**Cost.** If a busy group fails, a last voter prepares its part up to 0.3 s later than before. An append no longer waits for one that is in doubt. It commits, and can be read once the doubt has gone. A commit across groups that sets fields takes its votes in two steps, as one with a computed update did. No format has changed.
+
+**What is left.** On a saturated machine that same run still had 166 aborts, against 290, beside 429 refusals for stale views. With 400 writers it had none. The likely cause is that a stall of over half a second still leaves a mark, and that hundreds of losers then cannot all get their turns in time.
 
 The gateway picks the last voter by the kinds of writes, and does not know which keys are contended. So one contended object is enough if another group has an update that takes the last vote, as in 0.4.0. Choosing by the keys on which attempts have been denied is left to try.
 
 Contended updates or lists in each of two groups also remain. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 
-**Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup` and `updatesThatHaveMetAMarkGoOnTogether` failed before their fixes. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
+**Test.** `CommutingAcrossSharesTest.appendsNeverLoseBesideABlindWriteInAnotherGroup`, `updatesThatHaveMetAMarkGoOnTogether` and `updatesNeverLoseBesideAGroupThatIsAlwaysLate` failed before their fixes. `updatesOfAnObjectInEachOfTwoGroupsNeverLose` is expected to fail.
 
 **For users.** Transactions that update a common object or list, and also update something in another group or use an overloaded one, can pass one at a time, and are aborted as `CONFLICT` if their deadline comes first.

@@ -137,6 +137,25 @@ class CommutingAcrossSharesTest {
         assertThat(calls.stream().map(story::await)).allMatch(Outcome.Committed.class::isInstance);
     }
 
+    /** The votes of group 2 come ever later, and in the end take a third of a second. */
+    @Test
+    void updatesNeverLoseBesideAGroupThatIsAlwaysLate() {
+        putTotals();
+        List<CompletableFuture<Outcome<Void>>> calls = new ArrayList<>();
+        for (int i = 0; i < 90; i++) {
+            Writer writer = crowd.all.get(i % CROWD);
+            calls.add(writer.client.hawser().runAsync(tx -> {
+                write("update", writer, "share0", tx);
+                write("append", writer, "share1", tx);
+            }));
+            story.cluster.network().setWeather(Weather.calm(1_000 * (20 + i)));
+            story.passMillis(20);
+        }
+
+        assertThat(calls.stream().map(story::await))
+                .allMatch(outcome -> outcome instanceof Outcome.Committed<?> commit && commit.attempts() == 1);
+    }
+
     /** A group that has waited in vain for the other's vote prepares the update, and its mark blocks the crowd. */
     @Test
     void updatesThatHaveMetAMarkGoOnTogether() {

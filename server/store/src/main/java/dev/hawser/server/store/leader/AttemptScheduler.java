@@ -243,8 +243,10 @@ final class AttemptScheduler implements Bundles.Host {
         while (!votingLast.isEmpty()) {
             Request oldest = votingLast.values().iterator().next();
             // After this the group votes like any other, so that a silent partner is dealt with as usual.
-            if (context.nowMicros() - oldest.waitingSinceMicros
-                    < 2 * context.settings().askForVotesMicros()) {
+            long waitedMicros = context.nowMicros() - oldest.waitingSinceMicros;
+            if (waitedMicros < 2 * context.settings().askForVotesMicros()
+                    || (waitedMicros < context.settings().parkAfterMicros()
+                            && exchange.areVotesComing(oldest.id, oldest.groups))) {
                 break;
             }
             stopAwaitingVotes(oldest);

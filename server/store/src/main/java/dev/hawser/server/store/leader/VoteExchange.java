@@ -12,6 +12,7 @@ import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import dev.hawser.server.store.safety.Voter;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,9 @@ final class VoteExchange {
     private final long askMicros;
     private final VoteDelays delays;
     private final Map<AttemptId, Exchange> exchanges = new LinkedHashMap<>();
+
+    /** By group, when it last sent a yes to any attempt. */
+    private final Map<Integer, Long> lastYesAtMicros = new HashMap<>();
 
     VoteExchange(GroupContext context, GroupState state, Voter voter, Batcher batcher, Margins margins) {
         this.margins = margins;
@@ -80,7 +84,20 @@ final class VoteExchange {
         return askMicros / 10;
     }
 
+    /** Tells whether the votes that an attempt lacks are merely late: their groups keep voting on others, and nobody has asked about it. */
+    boolean areVotesComing(AttemptId attempt, List<Integer> groups) {
+        Exchange exchange = exchanges.get(attempt);
+        long sinceMicros = context.nowMicros() - 5 * askMicros;
+        return (exchange == null || !exchange.askedByOthers)
+                && groups.stream()
+                        .allMatch(group -> group == context.group()
+                                || lastYesAtMicros.getOrDefault(group, sinceMicros) > sinceMicros);
+    }
+
     void onBallot(int server, ToGroup.Ballot ballot) {
+        if (!ballot.asking() && ballot.vote() instanceof Vote.Yes) {
+            lastYesAtMicros.put(ballot.group(), context.nowMicros());
+        }
         Exchange exchange = exchanges.get(ballot.attempt());
         if (exchange != null && !ballot.asking() && !exchange.tally.hasYesFrom(ballot.group())) {
             delays.onVote(ballot.group(), context.nowMicros() - exchange.startedAtMicros);
