@@ -51,7 +51,8 @@ These are the seconds until the last refusal, in twelve runs each of a queue tha
 | 6,000 | 4.5 s | to the end in ten | the same |
 
 **What is left.** Callers that are refused about as often as the overload was, or are too few to show a change, wait for the next regular pause. If their random waits last several seconds, and their tries alone exceed the capacity, too few get in during a pause for a fall to show.
-Only a pause of about as long as their waits could tell, and that would give every true overload a queue of as many seconds.
+Only a pause of about as long as their waits could tell, and that would give every true overload a longer queue.
+We tried letting a pause go on until the queue has gained 1.5 s of work, which lengthens it only in a mild overload. An overload of 10% then had 940 calls waiting, where `aMildOverloadIsRefusedToo` allows 100, and the expected failure still failed. So it was not kept.
 In `norAreCallersThatTryAgainALittleLater` each process has few calls. It passes with 32 of 32 other seeds, and did so before the rule for random waits too. In eight of those we counted: the refusals ended after 2, 2, 4, 5, 5, 6, 6 and 6 s.
 
 `WaitForecastTest.soAreCallersThatWaitOverASecond` failed before, and `wait-forecast.test.ts` has it too. `soAreThousandsThatWaitForSeveralSeconds` shows what is left, and is expected to fail.
