@@ -49,13 +49,19 @@ final class FoldedChanges {
         final List<Change> changes = new ArrayList<>(1);
         long time;
 
-        /** A large object that was put before the changes. It is null once the key has been taken. */
+        private boolean isSharedAPatch;
+
+        /** A large object or patch that came before the changes. It is null once the key has been taken. */
         private @Nullable Slice shared;
     }
 
     FoldedChanges(Entries entries) {
-        encoded = entries.encoded().array();
-        log = entries.encoded().reader();
+        this(entries.encoded());
+    }
+
+    FoldedChanges(Slice entries) {
+        encoded = entries.array();
+        log = entries.reader();
     }
 
     /** Folds as much as the room has work for, and tells whether all is folded. */
@@ -128,12 +134,19 @@ final class FoldedChanges {
         Slice shared = ofKey.shared;
         if (shared != null) {
             byte[] object = Arrays.copyOfRange(encoded, shared.offset(), shared.offset() + shared.length());
-            Change all = new Change.Put(first.getKey(), object);
-            for (Change change : ofKey.changes) {
-                all = Objects.requireNonNull(combine(all, change));
-            }
+            List<Change> later = List.copyOf(ofKey.changes);
             ofKey.shared = null;
             ofKey.changes.clear();
+            Change all = ofKey.isSharedAPatch
+                    ? new Change.Patch(first.getKey(), object)
+                    : new Change.Put(first.getKey(), object);
+            for (Change change : later) {
+                Change both = combine(all, change);
+                if (both == null) {
+                    ofKey.changes.add(all);
+                }
+                all = Objects.requireNonNullElse(both, change);
+            }
             ofKey.changes.add(all);
         }
         return ofKey;
@@ -149,11 +162,13 @@ final class FoldedChanges {
             sharedBytes -= ofKey.shared.length();
             ofKey.shared = null;
         }
-        if (next instanceof Change.Put put && put.object().length >= LEAST_SHARED_BYTES) {
+        int length = dataBytesOf(next);
+        boolean comesFirst = next instanceof Change.Put || (ofKey.shared == null && changes.isEmpty());
+        if (comesFirst && length >= LEAST_SHARED_BYTES) {
             changes.forEach(change -> bytes -= sizeOf(change));
             changes.clear();
-            // The encoding of a put ends with its object.
-            int length = put.object().length;
+            // The encoding of a put or a patch ends with its fields.
+            ofKey.isSharedAPatch = next instanceof Change.Patch;
             ofKey.shared = new Slice(encoded, entry.position() - length, length);
             bytes += Integer.BYTES + next.key().length();
             sharedBytes += length;
@@ -190,9 +205,12 @@ final class FoldedChanges {
     }
 
     private static int sizeOf(Change change) {
-        int dataBytes = change instanceof Change.Put put
+        return Integer.BYTES + change.key().length() + dataBytesOf(change);
+    }
+
+    private static int dataBytesOf(Change change) {
+        return change instanceof Change.Put put
                 ? put.object().length
                 : change instanceof Change.Patch patch ? patch.fields().length : 0;
-        return Integer.BYTES + change.key().length() + dataBytes;
     }
 }
