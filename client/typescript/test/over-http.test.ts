@@ -163,6 +163,34 @@ test.for<[string, object[], string | object]>([
   }
 });
 
+test.for([
+  ['a sibling in a list', { boxes: [{ id: 1, hazard }] }, { boxes: [{ id: 1 }, { id: 2, hazard: 8 }] }, 400],
+  [
+    'a sibling in a map',
+    {
+      $map: [
+        [1, { hazard }],
+        [2, {}],
+      ],
+    },
+    {
+      $map: [
+        [1, { id: 1 }],
+        [2, { hazard: 8 }],
+      ],
+    },
+    400,
+  ],
+  ['a part that had it before', { locked: true, door: { locked: true } }, { door: { locked: true } }, 400],
+  ['a twin', [{ tons: 20 }, { tons: 20, hazard }], [{ tons: 20 }, { tons: 20 }], 400],
+  ['its own record', [{ tons: 1 }, { tons: 2, hazard }], [{ tons: 3 }, { tons: 4, hazard }], 200],
+] as const)('a field counts as sent back only if there is no less of it: %s', async ([name, stored, value, status]) => {
+  const { name: share } = await (await cluster.connect()).create('http/namesakes');
+  await put(share, name, stored);
+
+  expect((await put(share, name, value)).status).toBe(status);
+});
+
 test('a put that lacks a field which is newer than its condition is aborted, so that it is read again', async () => {
   const { name: share } = await (await cluster.connect()).create('http/stale');
   await put(share, 'a', BOX);

@@ -8,24 +8,21 @@ import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the stored fields that a request's values would drop. A script declares no types, so it counts as knowing a field only if the new
- * value names that in the same place, or if some value of the request carries it on unchanged, as in a move. A record that goes as a whole,
- * with none in its place, loses nothing.
+ * Finds the stored fields that a request's values would drop. A script declares no types, so a field is kept only if each new record in its
+ * place names it, or if the request carries it on unchanged, as in a move. A record that goes as a whole, with none in its place, loses nothing.
  */
 final class LostFields {
     private record Field(String name, ByteBuffer value) {}
 
     private final List<byte[]> sent;
-    private @Nullable Set<Field> carried;
+    private @Nullable Map<Field, Integer> sentCounts;
 
     LostFields(List<byte[]> sent) {
         this.sent = sent;
@@ -34,7 +31,20 @@ final class LostFields {
     /** Returns the name of a field that would be lost if the object replaced the stored one, or null if there is none. */
     @Nullable
     String firstOf(byte[] stored, byte[] object) {
-        return firstOf(List.of(valueOf(stored)), List.of(valueOf(object)), 0);
+        List<Field> unnamed = new ArrayList<>();
+        findUnnamed(List.of(valueOf(stored)), List.of(valueOf(object)), 0, unnamed);
+        if (unnamed.isEmpty()) {
+            return null;
+        }
+        Map<Field, Integer> before = count(List.of(stored));
+        Map<Field, Integer> after = count(List.of(object));
+        for (Field field : unnamed) {
+            int left = after.getOrDefault(field, 0);
+            if (left < before.getOrDefault(field, 0) && timesSent(field) == left) {
+                return field.name();
+            }
+        }
+        return null;
     }
 
     static boolean isRecord(byte[] object) {
@@ -46,7 +56,7 @@ final class LostFields {
         List<Slice> level = new Level(List.of(valueOf(object))).below();
         for (int depth = 0; !level.isEmpty() && depth < TypedJson.MAX_DEPTH; depth++) {
             var parts = new Level(level);
-            if (parts.hasRecord) {
+            if (parts.records > 0) {
                 return true;
             }
             level = parts.below();
@@ -54,48 +64,55 @@ final class LostFields {
         return false;
     }
 
-    private @Nullable String firstOf(List<Slice> stored, List<Slice> fresh, int depth) {
+    private static void findUnnamed(List<Slice> stored, List<Slice> fresh, int depth, List<Field> unnamed) {
         if (stored.isEmpty() || fresh.isEmpty() || depth == TypedJson.MAX_DEPTH) {
-            return null;
+            return;
         }
         var before = new Level(without(stored, fresh));
         var after = new Level(without(fresh, stored));
-        for (var field : before.fields.entrySet()) {
-            String name = field.getKey();
-            List<Slice> successors = after.fields.get(name);
-            if (successors != null) {
-                String lost = firstOf(field.getValue(), successors, depth + 1);
-                if (lost != null) {
-                    return lost;
-                }
-            } else if (after.hasRecord && !field.getValue().stream().allMatch(value -> isKept(name, value))) {
-                return name;
+        before.fields.forEach((name, values) -> {
+            List<Slice> successors = after.fields.getOrDefault(name, List.of());
+            if (successors.size() < after.records) {
+                without(values, successors).stream()
+                        .filter(value -> !Tag.NULL.marks(value))
+                        .forEach(value -> unnamed.add(new Field(name, bytesOf(value))));
             }
-        }
-        return firstOf(before.elements, after.elements, depth + 1);
+            findUnnamed(values, successors, depth + 1, unnamed);
+        });
+        findUnnamed(before.elements, after.elements, depth + 1, unnamed);
     }
 
-    private synchronized boolean isKept(String name, Slice value) {
-        if (carried == null) {
-            carried = fieldsAtAnyDepth();
+    private synchronized int timesSent(Field field) {
+        if (sentCounts == null) {
+            sentCounts = count(sent);
         }
-        return Tag.NULL.marks(value) || carried.contains(new Field(name, bytesOf(value)));
+        return sentCounts.getOrDefault(field, 0);
     }
 
-    private Set<Field> fieldsAtAnyDepth() {
-        Set<Field> all = new HashSet<>();
-        List<Slice> level = sent.stream().map(LostFields::valueOf).toList();
+    /** Counts the objects' fields at every depth. */
+    private static Map<Field, Integer> count(List<byte[]> objects) {
+        Map<Field, Integer> counts = new HashMap<>();
+        List<Slice> level = objects.stream().map(LostFields::valueOf).toList();
         for (int depth = 0; !level.isEmpty() && depth < TypedJson.MAX_DEPTH; depth++) {
             var parts = new Level(level);
-            parts.fields.forEach((name, values) -> values.forEach(value -> all.add(new Field(name, bytesOf(value)))));
+            parts.fields.forEach((name, values) ->
+                    values.forEach(value -> counts.merge(new Field(name, bytesOf(value)), 1, Integer::sum)));
             level = parts.below();
         }
-        return all;
+        return counts;
     }
 
+    /** Each of the others cancels one equal value. */
     private static List<Slice> without(List<Slice> values, List<Slice> others) {
-        Set<ByteBuffer> known = others.stream().map(LostFields::bytesOf).collect(Collectors.toSet());
-        return values.stream().filter(value -> !known.contains(bytesOf(value))).toList();
+        Map<ByteBuffer, Integer> counts = new HashMap<>();
+        others.forEach(other -> counts.merge(bytesOf(other), 1, Integer::sum));
+        List<Slice> rest = new ArrayList<>();
+        for (Slice value : values) {
+            if (counts.merge(bytesOf(value), -1, Integer::sum) < 0) {
+                rest.add(value);
+            }
+        }
+        return rest;
     }
 
     private static ByteBuffer bytesOf(Slice value) {
@@ -111,7 +128,7 @@ final class LostFields {
     private static final class Level {
         final Map<String, List<Slice>> fields = new LinkedHashMap<>();
         final List<Slice> elements = new ArrayList<>();
-        boolean hasRecord;
+        int records;
 
         Level(List<Slice> values) {
             for (Slice value : values) {
@@ -125,7 +142,7 @@ final class LostFields {
 
         private void add(Slice value) {
             if (Tag.RECORD.marks(value)) {
-                hasRecord = true;
+                records++;
                 List<Slice> parts = Values.toParts(Tag.RECORD, value);
                 for (int i = 0; i < parts.size(); i += 2) {
                     fields.computeIfAbsent(Values.text(parts.get(i)), name -> new ArrayList<>(1))
