@@ -28,6 +28,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A forced directory forgets a drain, and `status` advises emptying the only copies](a-forced-directory-forgets-a-drain.md) | none | lost data | fixed |
 | [A forced directory forgets a move, and the share goes back to an old copy](a-forced-directory-forgets-a-move.md) | none | lost data | fixed |
 | [A forced old replica takes its group back from the server that it was drained to](a-forced-old-replica-beats-a-recalled-one.md) | none | lost data | fixed |
+| [After a merge and a growth, a store that is down leaves with the merged group's history](a-former-holder-that-is-down-leaves-with-the-history.md) | a review | lost data | fixed |
 | [A nearly full disk gives up history that a consumer has not read](a-full-disk-drops-unread-history.md) | K13 | lost data | fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
 | [A job is taken unseen, in TypeScript](a-job-is-taken-unseen-in-typescript.md) | none | lost data | fixed |
@@ -36,10 +37,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A delete that has given up strikes a share that HTTP has since created](a-late-delete-strikes-a-share-that-http-created.md) | none | lost data | fixed |
 | [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
 | [A share with a long name makes its backup impossible to restore](a-long-name-spoils-the-restore.md) | none | lost data | fixed |
+| [After a recovery with a loss, full stores drop history that a consumer has not read](a-lossy-recovery-drops-unread-history-on-a-full-disk.md) | a-lossy-recovery-drops-unread-history-on-a-full-disk | lost data | fixed |
+| [A recovery with a loss keeps only one store's history](a-lossy-recovery-keeps-only-one-stores-history.md) | a review | lost data | fixed |
 | [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
 | [A record that is moved in two transactions loses its unknown fields](a-move-in-two-transactions-loses-unknown-fields.md) | K7 | lost data | partly fixed |
 | [A live holder loses its lease if the directory goes down while its share moves](a-move-without-the-directory-ends-a-lease.md) | none | lost data | fixed |
 | [`hawser delete` deletes other shares if the name starts with an @](a-name-with-an-at-deletes-other-shares.md) | none | lost data | fixed |
+| [A continuous backup whose new token lacks the admin right drops all consumers](a-narrowed-token-empties-a-backups-consumers.md) | a-narrowed-token-empties-a-backups-consumers, an-operators-session-outlives-its-admin-right | lost data | fixed |
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A paused store makes full disks drop unread history](a-paused-store-makes-full-disks-drop-unread-history.md) | none | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
@@ -51,12 +55,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A rebuilt element takes the digits of its neighbour's double](a-rebuilt-element-takes-other-digits.md) | none | lost data | fixed |
 | [A recovery drops the history](a-recovery-drops-the-history.md) | a review | lost data | fixed |
 | [After a recovery, `remove` does not wait for the history](a-recovery-during-a-remove-loses-history.md) | none | lost data | fixed |
+| [A recovery leaves history behind, and says that nothing is lost](a-recovery-leaves-history-behind-in-silence.md) | a review | lost data | fixed |
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [After a recovery, `remove` does not wait for a sole former holder](a-remove-after-a-recovery-does-not-wait-for-a-sole-holder.md) | a tester | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
 | [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
+| [On full disks, a second open gets a new consumer before its start is settled](a-second-open-gets-a-consumer-before-its-start-is-settled.md) | a review | lost data | fixed |
 | [After a force, a share is deleted in the group that it has left, while the new one gives it to a creator](a-share-is-deleted-in-the-group-that-it-has-left.md) | none | lost data | fixed |
 | [`restore --shares` drops pairs of a map whose keys are dead references](a-share-restore-merges-dead-references.md) | none | lost data | fixed |
 | [A sole voter answers from an old disk](a-sole-voter-answers-from-an-old-disk.md) | P10 | lost data | fixed |
@@ -76,9 +82,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
-| [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | open |
+| [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
+| [An import misses a lease that is taken while it runs](an-import-misses-a-lease-that-is-taken-meanwhile.md) | none | lost data | fixed |
 | [An imported value that equals a leased one is deleted with the lease](an-import-of-the-same-value-is-deleted-with-the-lease.md) | none | lost data | fixed |
 | [`import --keep-existing` gets a value deleted whose key was leased at the export](an-import-that-keeps-existing-values-deletes-one.md) | none | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
@@ -176,8 +183,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
+| [A restore leaves out an application's consumer that is named like a backup's](a-restore-drops-a-consumer-for-its-name.md) | a-restore-drops-a-consumer-named-like-a-backup | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
 | [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | a-backup-in-memory-has-no-consumers | wrong answer | fixed |
+| [On a secured cluster, a restore takes every consumer from its owner](a-restore-takes-a-consumer-from-its-owner.md) | a-restore-takes-a-consumer-from-its-owner | wrong answer | fixed |
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
@@ -188,11 +197,12 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
 | [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
 | [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
-| [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | partly fixed |
+| [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
 | [`@StoredAs` on a parameter of a record's constructor is ignored](a-stored-name-on-a-parameter-is-ignored.md) | a tester | wrong answer | fixed |
+| [A title that has the key's name is taken for the header](a-title-with-the-keys-name-is-taken-for-the-header.md) | none | wrong answer | fixed |
 | [A TypeScript decimal differs from the same decimal of Java or HTTP](a-typescript-decimal-differs-from-its-equal.md) | 51 | wrong answer | fixed |
 | [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
@@ -225,6 +235,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
+| [An import that another has overtaken mixes two queues](an-overtaken-import-mixes-two-queues.md) | none | wrong answer | fixed |
 | [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
@@ -237,6 +248,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`hawser get` exits with 0 after a full disk has cut its output short](get-hides-a-full-disk.md) | none | wrong answer | fixed |
 | [After a lossy recovery, `history` hides the changes before it](history-hides-what-survived-a-recovery.md) | none | wrong answer | fixed |
 | [`history` finds nothing for a UUID key in capitals](history-misses-a-uuid-key-in-capitals.md) | 51 | wrong answer | fixed |
+| [`history --until` says that nothing changed in the span that a recovery has lost](history-until-hides-a-recoverys-loss.md) | history-until-hides-a-recoverys-loss | wrong answer | partly fixed |
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
@@ -257,11 +269,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
 | [The PostgreSQL mirror ignores a deleted yard](the-mirror-keeps-the-containers-of-a-deleted-yard.md) | none | wrong answer | fixed |
+| [The PostgreSQL mirror keeps a deleted yard's container that had left its slot and come back](the-mirror-misses-a-container-that-came-back.md) | none | wrong answer | fixed |
 | [After a restore, an earlier moment is shown as empty](the-past-before-a-restore-is-made-up.md) | none | wrong answer | fixed |
+| [After a restore, the status counts the old cluster's age as history](the-status-counts-a-backups-age-as-history.md) | a review | wrong answer | fixed |
 | [The wire format took a refusal for final, though an earlier copy may have committed](the-wire-format-misleads-about-a-refusal.md) | none | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
 | [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
+| [Two tables give one field of a map two types](two-tables-give-one-field-two-types.md) | none | wrong answer | fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
@@ -298,19 +313,22 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One large commit crashes a gateway whose clients have opened ranges](a-commit-to-open-ranges-crashes-the-gateway.md) | none | crash | fixed |
 | [A nearly full store fills its disk when it catches up](a-full-store-that-catches-up-stops-for-good.md) | a-full-store-that-catches-up-stops-for-good | crash | fixed |
 | [A checkpoint that hangs lets the log fill the heap](a-hung-checkpoint-lets-the-log-fill-the-heap.md) | none | crash | fixed |
+| [Reading a long list over HTTP crashes the gateway](a-long-list-over-http-crashes-the-gateway.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
-| [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | partly fixed |
+| [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | fixed |
 | [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |
 | [A store takes a force from its own replica, though its other groups do not fit](a-store-takes-a-force-from-its-own-replica.md) | none | crash | fixed |
 | [A session keeps its last ticketed order in no account](a-ticketed-order-is-kept-for-ever.md) | none | crash | fixed |
+| [All budgets at once exceed a small heap](all-budgets-at-once-exceed-a-small-heap.md) | none | crash | partly fixed |
 | [An `onDurable` listener that throws ends the Node process](an-ondurable-listener-ends-node.md) | T7 | crash | fixed |
 | [Each process that opens a share gets its own copy of the share's tail](each-opener-copies-the-tail.md) | none | crash | fixed |
 | [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
 | [Forty HTTP requests at once crash a server](forty-http-requests-crash-a-server.md) | none | crash | fixed |
 | [Large commits run a small or full heap out of memory](large-commits-overrun-a-small-heap.md) | none | crash | fixed |
 | [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | fixed |
+| [Lookups beside a slow group crash the gateway](lookups-beside-a-slow-group-crash-the-gateway.md) | none | crash | fixed |
 | [Steady writes over many shares run a gateway out of memory](many-tails-fill-a-gateway.md) | none | crash | fixed |
 | [Slow subscribers each pin an old copy, and kill the server](old-copies-pile-up.md) | L1 X11 | crash | fixed |
 | [One commit in the HTTP feed crashes each gateway that serves it](one-commit-in-the-http-feed-crashes-each-gateway.md) | none | crash | fixed |
@@ -391,6 +409,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
+| [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
@@ -399,6 +418,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Many large HTTP commits at once are cut off without an answer](a-crowd-of-http-uploads-is-cut-off.md) | none | broken promise | fixed |
 | [A cut-off page loses its copy when one view replaces another of the same share](a-cut-off-page-loses-its-copy-on-a-change-of-view.md) | 51 | broken promise | fixed |
 | [One cut path makes two servers say that they do not serve](a-cut-path-takes-gateways-out-of-service.md) | none | broken promise | fixed |
+| [A call that waited for a dead group was aborted as a conflict](a-dead-group-is-reported-as-a-conflict.md) | a tester | broken promise | fixed |
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
@@ -406,9 +426,12 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A drained store's old files make readers start before a hole](a-former-holder-breaks-history-and-new-consumers.md) | none | broken promise | fixed |
+| [A full cluster cannot use the empty stores that it is given](a-full-cluster-cannot-use-empty-stores.md) | none | broken promise | fixed |
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [After a rolling restart of a full cluster, every `find` fails](a-full-cluster-loses-find-at-a-restart.md) | none | broken promise | fixed |
+| [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
+| [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
@@ -432,7 +455,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
-| [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | open |
+| [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
+| [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | partly fixed |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
 | [A recovery forgets a drain](a-recovery-forgets-a-drain.md) | none | broken promise | fixed |
@@ -440,6 +464,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A feed request that is refused still creates its consumer](a-refused-feed-request-creates-its-consumer.md) | none | broken promise | fixed |
 | [A refused import or restore has already created the missing shares](a-refused-import-creates-shares.md) | none | broken promise | fixed |
 | [A read of an unopened share gave up at the connection's deadline](a-remote-read-ignores-a-longer-deadline.md) | a tester | broken promise | fixed |
+| [The renewal of a token waits behind a large upload](a-renewal-waits-behind-an-upload.md) | a tester | broken promise | open |
+| [An abort named no share and no key if its first answer was lost](a-repeated-no-names-no-key.md) | a tester | broken promise | partly fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | fixed |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | fixed |
@@ -447,6 +473,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
+| [A share whose name begins like a made-up one hides surviving commits from consumers](a-share-is-taken-for-a-nameless-one.md) | none | broken promise | fixed |
 | [After a recovery, `restore --shares` rewrites dead references](a-share-restore-after-a-recovery-rewrites-dead-references.md) | none | broken promise | fixed |
 | [`restore --shares` into a healthy group fails while any other group is down](a-share-restore-needs-every-group.md) | none | broken promise | fixed |
 | [A stall of a second let a page's delete overtake its put](a-short-stall-lets-a-delete-overtake-its-put.md) | a tester | broken promise | fixed |
@@ -460,6 +487,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
 | [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
+| [A transaction on many busy keys of an unopened share starved](a-transaction-loses-once-for-each-unopened-key.md) | a tester | broken promise | partly fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
 | [A deletion that waits stops every `find` on a healthy group's index](a-waiting-delete-stops-every-find.md) | none | broken promise | fixed |
 | [A TypeScript watcher hears of a closed share, just after another was deleted](a-watcher-hears-of-a-closed-share.md) | none | broken promise | fixed |
@@ -467,10 +495,12 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An unheard commit in a share that is aside expires too early](acknowledging-past-a-share-that-is-aside.md) | K44 | broken promise | fixed |
 | [A lease's acquire throws in a share that is not open](acquire-does-not-wait-in-an-unopened-share.md) | none | broken promise | fixed |
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | K32 | broken promise | open |
-| [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | open |
+| [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | fixed |
 | [A TypeScript call that waits for a lost group holds up calls on healthy shares](an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md) | a tester | broken promise | fixed |
+| [An asynchronous call ended many seconds late, behind other calls' bodies](an-async-call-outlasts-its-deadline.md) | a tester | broken promise | fixed |
 | [An earlier read made TypeScript refuse a new record that had one of its values by chance](an-earlier-read-refuses-a-new-typescript-record.md) | a tester | broken promise | fixed |
 | [An emptied server joins a recovered cluster](an-emptied-server-joins-a-recovered-cluster.md) | K10 | broken promise | fixed |
+| [A token file that is being rewritten ends a session whose token is still good](an-emptied-token-file-ends-a-good-session.md) | none | broken promise | fixed |
 | [An empty server joins another cluster while its seeds are down](an-empty-server-joins-a-stranger-while-its-seeds-are-down.md) | none | broken promise | fixed |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
@@ -479,8 +509,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | partly fixed |
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
+| [An earlier release calls a newer recovery's file damaged](an-old-release-calls-a-new-recovery-damaged.md) | a trial with mixed releases | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
+| [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
@@ -495,7 +527,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With several groups, `find` fails while the directory is down](find-needs-the-directory.md) | none | broken promise | fixed |
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
-| [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | open |
+| [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | partly fixed |
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
@@ -529,20 +561,22 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`returning` let a number replace a decimal](returning-lets-a-number-replace-a-decimal.md) | a tester | broken promise | fixed |
 | [Scattered blind puts, and puts over hidden digits, took too many round trips](scattered-blind-puts-miss-their-deadline.md) | none | broken promise | fixed |
 | [Writers who have been served pass those who still wait](served-writers-pass-those-who-wait.md) | none | broken promise | fixed |
+| [Many short leases make a holder of 0.4.0 lose a long one](short-leases-make-an-old-holder-lose-a-long-one.md) | none | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
-| [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | partly fixed |
+| [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
-| [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
+| [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | no bug |
 | [The console's map jumps during a drag](the-map-jumps-during-a-drag.md) | none | broken promise | fixed |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
 | [The window for large commits refuses a light load between distant servers](the-window-for-large-commits-refuses-a-light-load.md) | none | broken promise | fixed |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
+| [Two continuous backups with the same path share one consumer](two-backups-with-one-path-share-a-consumer.md) | two-backups-with-one-path-share-a-consumer | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | open |
