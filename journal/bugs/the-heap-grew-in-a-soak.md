@@ -1,8 +1,10 @@
 # The heap grew by 14% in a soak
 
-Reports: K38. Harm: broken promise. State: no bug.
+Reports: K38. Harm: broken promise. State: not reproduced.
 
 **Found by** [forty minutes of `peak`](../one-log/moves.md#forty-minutes-of-heap).
+
+**For users.** The servers' heaps once grew by 14% in forty minutes at full load; an hour at a much lower rate showed no leak that explains it.
 
 **That run's samples** show no steady growth. Their sum was 1,986 MiB in minute 10 and 2,049 in minute 36. Nearly all of the rest came at once, in minute 38 and on the gateways, when the machine was starved. Two of them then grew to the size of the third, as they would if processes had [scattered](a-cut-scatters-processes.md) and all three had copied every share.
 

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An index finds megabytes in three groups, and the gateway's heap leaves 10 MB for each kind of work. */
 class LargeLookupsTest {
@@ -67,6 +68,19 @@ class LargeLookupsTest {
                 story.await(client.hawser().findAsync("vessels", "Emma").handle((found, why) -> why));
 
         assertThat(failure).hasMessageContaining("exceed a gateway's memory");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-lookup-within-each-groups-limit-is-refused.md",
+            withExceptions = AssertionError.class)
+    void anAnswerWithinTheLimitOfEachGroupArrives() {
+        story.shares.forEach(share -> put(share, 12));
+
+        int count = story.await(
+                client.hawser().findAsync("vessels", "Emma").handle((found, why) -> found == null ? 0 : found.size()));
+
+        assertThat(count).isEqualTo(12 * story.shares.size());
     }
 
     private Runnable loseQuestionsTo(int group) {
