@@ -46,6 +46,7 @@ import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
 import dev.hawser.server.placement.Splitter;
+import dev.hawser.server.placement.Strays;
 import dev.hawser.server.store.history.HistoryReport;
 import dev.hawser.server.store.history.HistoryService;
 import java.io.IOException;
@@ -102,6 +103,7 @@ public final class Server {
     private final RoundTrips roundTrips;
     private final Placer placer;
     private final Merger merger;
+    private final Strays strays;
     private final @Nullable Splitter splitter;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
@@ -158,6 +160,7 @@ public final class Server {
         roundTrips = new RoundTrips(control, courier);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
+        strays = new Strays(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
@@ -400,6 +403,7 @@ public final class Server {
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
+            strays.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
             keepingUp.tick(replicas.statuses(), catalog.clusterVersion());
         }

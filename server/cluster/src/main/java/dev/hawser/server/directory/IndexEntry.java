@@ -26,6 +26,19 @@ public record IndexEntry(String name, long serial, String pattern, String map, S
                 .toList();
     }
 
+    /** Tells whether it needs this share of its own in another group. Only a recovery that has lost a move leaves one there. */
+    public boolean isAstray(ShareEntry share) {
+        return isUnique() && (share.group() != home || share.isMoving());
+    }
+
+    public List<ShareEntry> straysAmong(Shares shares) {
+        return isUnique() ? sharesAmong(shares).stream().filter(this::isAstray).toList() : List.of();
+    }
+
+    boolean allowsMerge() {
+        return home <= Merges.SURVIVOR;
+    }
+
     void write(ByteWriter out) {
         out.writeString(name)
                 .writeVarint(serial)

@@ -131,10 +131,14 @@ public record Indexes(long orderedAt, List<IndexEntry> all) {
         }
     }
 
+    boolean allowMerge() {
+        return all.stream().allMatch(IndexEntry::allowsMerge);
+    }
+
     void admitMerge() {
         for (IndexEntry index : all) {
             Refusal.unless(
-                    index.home() <= Merges.SURVIVOR,
+                    index.allowsMerge(),
                     "the unique index '%s' keeps its shares in group %d; drop it, merge, and create it again",
                     index.name(),
                     index.home());

@@ -75,11 +75,15 @@ public final class OfflineDirectory implements SealedLog.Player {
         return Objects.requireNonNull(state).timeReached();
     }
 
-    /** Takes back the retirement of a group whose final state the survivor has lost. The new cluster merges what is left of it again. */
+    /**
+     * Takes back the retirement of a group whose final state the survivor has lost. The new cluster merges what is left of it again, unless that
+     * would take the shares of a unique index from their group.
+     */
     public void revive(int group) {
         Layout layout = directory().layout();
-        var merges =
-                new Merges(Merges.Phase.MOVING_SHARES, layout.merges().retired().minus(IdRanges.of(group)));
+        var merges = new Merges(
+                directory().indexes().allowMerge() ? Merges.Phase.MOVING_SHARES : Merges.Phase.NONE,
+                layout.merges().retired().minus(IdRanges.of(group)));
         state = Objects.requireNonNull(state).with(layout.with(merges));
     }
 

@@ -9,6 +9,7 @@ import dev.hawser.server.admin.ClusterStatus.SlowHolder;
 import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
+import dev.hawser.server.directory.IndexEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Merges;
@@ -335,6 +336,19 @@ final class StatusDigest {
                                     + " them against its report, mend them, and run 'hawser recover reopen'")
                             .formatted(
                                     closed.size(), String.join(", ", closed.subList(0, Math.min(5, closed.size())))));
+        }
+        for (IndexEntry index : directory.indexes().all()) {
+            List<ShareEntry> strays = index.straysAmong(directory.shares());
+            if (!strays.isEmpty()) {
+                problems.add(
+                        ("a recovery has left %d shares of the unique index '%s' outside group %d, such as '%s'. Its lookups, and commits"
+                                        + " that set its values, wait while they move back. If that does not end, make room, or drop the index")
+                                .formatted(
+                                        strays.size(),
+                                        index.name(),
+                                        index.home(),
+                                        strays.get(0).name()));
+            }
         }
         return problems;
     }

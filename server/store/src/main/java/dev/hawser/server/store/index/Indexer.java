@@ -63,6 +63,9 @@ public final class Indexer {
                 var matching = new IntMap<ShareEntry>();
                 entry.sharesAmong(directory.shares()).forEach(share -> matching.put(share.id(), share));
                 index.matching = matching;
+                // A directory from before the index may not have the moves that brought its shares together.
+                index.isSplit = directory.indexes().all().contains(entry)
+                        && matching.values().stream().anyMatch(entry::isAstray);
                 index.highestKnownShare = directory.shares().highestId();
             }
             followMoves(index);

@@ -43,6 +43,9 @@ public final class ValueIndex {
     /** All shares of its pattern, in whichever group, as far as the directory has told. */
     IntMap<ShareEntry> matching = new IntMap<>();
 
+    /** Whether it is unique, and some of those are astray. No group can then judge a value. */
+    boolean isSplit;
+
     /** The highest id that this directory has given out, and the highest of a share that may have holders here. */
     int highestKnownShare;
 
@@ -93,7 +96,11 @@ public final class ValueIndex {
 
     /** Tells whether it has every holder in this group. */
     public boolean isWhole() {
-        return unread.isEmpty() && highestWrittenShare <= highestKnownShare;
+        return unread.isEmpty() && highestWrittenShare <= highestKnownShare && !isSplit;
+    }
+
+    public boolean isSplit() {
+        return isSplit;
     }
 
     /** Returns false only if the share is known to lie outside its pattern. */

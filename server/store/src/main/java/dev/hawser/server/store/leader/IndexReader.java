@@ -41,6 +41,9 @@ final class IndexReader {
             Problem.Code.UNAVAILABLE, "an index has just been created or dropped, and not all servers have heard");
     private static final Problem BUILDING =
             new Problem(Problem.Code.UNAVAILABLE, "the index is being built, which waits while the cluster is full");
+    private static final Problem SPLIT = new Problem(
+            Problem.Code.UNAVAILABLE,
+            "the index is being built, which waits until its shares are in one group again; see 'hawser status'");
 
     private final GroupContext context;
     private final GroupState state;
@@ -59,7 +62,7 @@ final class IndexReader {
 
     /**
      * Logs each order, so that no later leader answers from an index that it has dropped. Writers wait for an index that is enforced, so one
-     * is added only once it has been built.
+     * is added only once it has been built. But every group enforces one that is split, so that its writers wait until that is over.
      */
     void enforce(Indexes ordered, int clusterVersion) {
         this.ordered = ordered;
@@ -67,10 +70,14 @@ final class IndexReader {
         Indexes wanted = ordered.enforcedBy(context.group());
         var ready = new Indexes(
                 ordered.orderedAt(),
-                wanted.all().stream()
-                        .filter(entry -> logged.all().contains(entry) || whole(entry.serial()) != null)
+                ordered.all().stream()
+                        .filter(entry -> isSplit(entry.serial())
+                                || (wanted.all().contains(entry)
+                                        ? logged.all().contains(entry) || whole(entry.serial()) != null
+                                        : logged.all().contains(entry) && logged.orderedAt() == ordered.orderedAt()))
                         .toList());
-        boolean mayBeLogged = ready.equals(wanted) || clusterVersion >= Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER;
+        boolean mayBeLogged =
+                ready.all().containsAll(wanted.all()) || clusterVersion >= Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER;
         if (mayBeLogged && !logged.orLater(ready).equals(logged) && !batcher.isFull()) {
             batcher.log(new Command.EnforceIndexes(ready), Batcher.Haste.NEXT, Batcher.Callback.NONE);
         }
@@ -85,7 +92,8 @@ final class IndexReader {
         // All attempts that were decided before a unique index was enforced come before the batch that this waits for.
         if (index == null
                 || (index.entry().isUnique() && !state.uniqueIndexes().all().contains(index.entry()))) {
-            context.courier().send(lane, new ToHistory.Unreadable(ask.request(), BUILDING));
+            context.courier()
+                    .send(lane, new ToHistory.Unreadable(ask.request(), isSplit(ask.index()) ? SPLIT : BUILDING));
         } else {
             waiting.afterBatch(ask.time(), () -> answer(lane, ask, waiting.start(true)));
         }
@@ -96,6 +104,11 @@ final class IndexReader {
             var extent = new ToHistory.Extent(ask.request(), state.highestShareEverMet(), state.mostGroups());
             context.courier().send(ToHistory.ofLane(server, ask.lane()), extent);
         });
+    }
+
+    private boolean isSplit(long serial) {
+        ValueIndex index = state.indexes().get(serial);
+        return index != null && index.isSplit();
     }
 
     private @Nullable ValueIndex whole(long serial) {

@@ -2,6 +2,8 @@ package dev.hawser.server.store.safety;
 
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Doubt;
+import dev.hawser.server.directory.IndexEntry;
+import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.OfflineDirectory;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
@@ -99,6 +101,23 @@ public final class OfflineShares {
         }
         int highestId = Math.max(deleted.highest(), groupsByShare.isEmpty() ? 0 : groupsByShare.lastKey());
         directory.keepOnly(outcomes.stream().map(Outcome::share).toList(), highestId);
+        enforceUniqueIndexes();
+    }
+
+    /** A log may have lost that an index was in force. Its leader would then let duplicates in until it had built that again. */
+    private void enforceUniqueIndexes() {
+        Indexes ordered = directory.directory().indexes();
+        List<IndexEntry> split = ordered.all().stream()
+                .filter(index ->
+                        !index.straysAmong(directory.directory().shares()).isEmpty())
+                .toList();
+        for (OfflineGroup group : groups.values()) {
+            group.state.uniqueIndexes = new Indexes(
+                    ordered.orderedAt(),
+                    ordered.all().stream()
+                            .filter(index -> index.home() == group.number || split.contains(index))
+                            .toList());
+        }
     }
 
     private void settle(int id, @Nullable ShareEntry listed, List<OfflineGroup> concerned) {
