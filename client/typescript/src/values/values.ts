@@ -52,6 +52,9 @@ const SAFE_INTEGER_BYTES = 8;
 const STORED_NULL: Key = '\0';
 const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 
+/** A `Map` or `Set` would turn a negative zero into 0, which may be another of its keys. It leaves a `Number` object as it is. */
+const NEGATIVE_ZERO_KEY: unknown = Object.freeze(Object(-0));
+
 /** The field that says which of a choice of records this is. Java stores a sealed interface so. */
 export const TYPE_FIELD = '$type';
 
@@ -233,6 +236,7 @@ function writeScalar(out: Writer, value: unknown): Writer {
     return value.generation === 0 ? out : out.bytes(new Writer().varint(value.generation).finish());
   }
   if (value instanceof Opaque) return out.raw(value.bytes);
+  if (isA<number>('Number', value) && Object.is(Number(value), -0)) return out.raw(bytesOfKey(NEGATIVE_ZERO));
   if (isA<Uint8Array>('Uint8Array', value)) return out.byte(Tag.bytes).raw(value);
   if (isA<Date>('Date', value)) return writeScalar(out, Instant.fromDate(value));
   throw new TypeError(
@@ -281,11 +285,22 @@ function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms:
   }
   const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms);
   if (tag === Tag.map) {
-    const entries = input.all(() => [decode(input.bytes(), layoutOfKey(layout), name, forms), next()] as const);
-    return new Map(inOrder(entries, ([key]) => key));
+    const entries = input.all(() => [asKey(decode(input.bytes(), layoutOfKey(layout), name, forms)), next()] as const);
+    return requireAll(new Map(inOrder(entries, ([key]) => key)), entries.length, name);
   }
   const elements = input.all(() => next());
-  return tag === Tag.set ? new Set(inOrder(elements, (element) => element)) : elements;
+  if (tag !== Tag.set) return elements;
+  return requireAll(new Set(inOrder(elements.map(asKey), (element) => element)), elements.length, name);
+}
+
+const asKey = (value: unknown): unknown => (Object.is(value, -0) ? NEGATIVE_ZERO_KEY : value);
+
+/** A program would drop the keys that it cannot see. */
+function requireAll<T extends { size: number }>(collection: T, stored: number, name: Key): T {
+  if (collection.size === stored) return collection;
+  throw new TypeError(
+    `The set or map in '${textOfKey(name)}' has keys that would be read as one. If they are decimals, declare them so.`,
+  );
 }
 
 /** Sorts by keys that are numbers or times. The order of their bytes would put 200 before 100. */
@@ -294,6 +309,7 @@ function inOrder<T>(items: T[], keyOf: (item: T) => unknown): T[] {
     const key = keyOf(item);
     if (key instanceof Instant || key instanceof Duration) return BigInt(key.seconds) * 10n ** 9n + BigInt(key.nanos);
     if (key instanceof Decimal) return Number(key.text);
+    if (key === NEGATIVE_ZERO_KEY) return 0;
     return typeof key === 'number' || typeof key === 'bigint' ? key : NaN;
   };
   if (items.some((item) => Number.isNaN(rank(item)))) return items;

@@ -2,6 +2,7 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.Slice;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -34,9 +35,11 @@ interface ContainerCodec extends Codec {
                 : Objects.requireNonNull(key).getClass();
     }
 
-    /** Refuses to show several elements or keys as one, since the application would then drop or change those that it cannot see. */
+    /** Refuses to show several elements or keys as one, since the application would then drop or change those that it cannot see. Only unknown constants may share their stand-in, as that is never written. */
     static void requireNoneHiddenBehindAnother(Codec element, Stream<Slice> stored) {
-        if (stored.anyMatch(part -> element.hidesIn(FieldsCodec.class, part))) {
+        Set<@Nullable Object> shown = new HashSet<>();
+        if (stored.anyMatch(part -> element.hidesIn(FieldsCodec.class, part)
+                || (!element.hidesIn(EnumCodec.class, part) && !shown.add(element.decodeNullable(part))))) {
             throw new MappingException(
                     "A nested set or map has elements or keys that only a newer version can tell apart. "
                             + "Read it with that version.");

@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.values.ReadOnly;
 import dev.hawser.kernel.values.Tag;
@@ -12,7 +13,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Stores a map's entries in the order of their keys' bytes. Of those whose keys are read as equal, it shows the first. */
+/** Stores a map's entries in the order of their keys' bytes. Of those whose keys are unknown constants, it shows the first. */
 record MapCodec(Codec keys, Codec values) implements ContainerCodec {
     @Override
     public List<Codec> parts() {
@@ -24,6 +25,9 @@ record MapCodec(Codec keys, Codec values) implements ContainerCodec {
         NavigableMap<byte[], byte[]> pairs = Values.newPairs();
         for (Map.Entry<?, ?> entry : ((Map<?, ?>) value).entrySet()) {
             pairs.put(keys.encodeNullable(entry.getKey(), encoding), values.encodeNullable(entry.getValue(), encoding));
+        }
+        if (pairs.size() < ((Map<?, ?>) value).size()) {
+            throw new MappingException("A nested map has two keys that would be stored as one.");
         }
         return Values.ofPairs(Tag.MAP, pairs);
     }

@@ -3,6 +3,8 @@ package dev.hawser.client.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
+import java.util.Optional;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import dev.hawser.Records;
@@ -18,7 +20,9 @@ import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
+import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -469,6 +473,30 @@ class VersionsTest {
         assertRefused(() -> edited(new Calls(Set.of(first, second)), OldCalls.class, read -> read), "tell apart");
         assertRefused(
                 () -> edited(new Quay(1, Map.of(first, "a", second, "b")), OldQuay.class, read -> read), "tell apart");
+    }
+
+    @Test
+    void norAreNumbersOrTextsThatWouldBe() {
+        record Fine(Map<Double, Integer> counts, Set<String> times) {}
+        record Coarse(Map<Float, Integer> counts, Set<LocalTime> times) {}
+
+        assertRefused(
+                () -> edited(new Fine(Map.of(0.1, 1, Math.nextUp(0.1), 2), Set.of()), Coarse.class, read -> read),
+                "tell apart");
+        assertRefused(
+                () -> edited(new Fine(Map.of(), Set.of("10:00", "10:00:00")), Coarse.class, read -> read),
+                "tell apart");
+    }
+
+    @Test
+    void keysThatWouldBeStoredAsOneAreRefused() {
+        record Names(Map<Optional<String>, Integer> counts) {}
+        Map<Optional<String>, Integer> counts = new HashMap<>(Map.of(Optional.empty(), 1));
+        counts.put(null, 2);
+
+        assertRefused(
+                () -> ObjectMapper.of(Names.class).overwrite(shareWith(Fields.NONE), KEY, new Names(counts)),
+                "two keys");
     }
 
     @Test
