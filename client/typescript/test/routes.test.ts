@@ -10,6 +10,7 @@ const STORES = ['store-1:1', 'store-2:1', 'store-3:1'];
 const [HELLO, SHORTCUT_HELLO, LEAVE, STAY, VERSIONS_OF_HELLO] = [1, 13, 16, 17, 120];
 const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS, OUT_OF_TOUCH] = [15, 18, 19, 30, 61];
 const TRY_ELSEWHERE = 9;
+const KEEP_LEASE = 121;
 
 interface Link {
   url: string;
@@ -362,4 +363,21 @@ test('when twenty gateways fall silent, a process does not wait for each in turn
 
   expect(connection.isUp).toBe(true);
   expect(STORES).toContain(present());
+});
+
+test('words on leases also go to the gateways that the present one does not hear, for as long as that lasts', async () => {
+  const { connection, links, first, others, lacking } = await start();
+  const word = { kind: 'keepLease', share: 'crane', token: 7n, ends: false } as const;
+  const hearing = () => links.filter((link) => link.isOpen && hasSent(link, KEEP_LEASE)).map(({ host }) => host);
+  for (const host of HOSTS) lacking.add(host);
+  first.say(naming(OUT_OF_TOUCH, others.slice(0, 2)));
+  for (let words = 0; words < 40; words++) {
+    connection.send(word);
+    await pass(260);
+  }
+  expect(hearing().sort()).toEqual([first.host, ...others.slice(0, 2)].sort());
+
+  first.say(naming(OUT_OF_TOUCH, []));
+  await pass(10);
+  expect(hearing()).toEqual([first.host]);
 });

@@ -5,6 +5,7 @@ import { encode, NEWEST_VERSION, type ToGateway, VERSION } from '../wire/to-gate
 import type { Incoming, Problem, ToProcess } from '../wire/to-process.js';
 import { Addresses } from './addresses.js';
 import { Bookmarks } from './bookmarks.js';
+import { FarSide } from './far-side.js';
 import { Moment } from './moment.js';
 import { Probes } from './probes.js';
 import { MAX_NAMED_SHARES, RouteChooser, type Succession } from './route-chooser.js';
@@ -77,6 +78,10 @@ export class Connection {
   readonly #waking = new Waking(DISCONNECTED_TICKS - 1);
   readonly #addresses: Addresses;
   readonly #chooser: RouteChooser;
+  readonly #farSide = new FarSide(
+    (url, listener) => this.#dialCandidate(url, listener),
+    () => this.#candidateHello([]),
+  );
   /** How each gateway last failed, since the last welcome. */
   readonly #failures = new Map<string, string>();
   /** The addresses that have led to another cluster, since the last welcome. */
@@ -197,6 +202,7 @@ export class Connection {
     const bookmarks = this.bookmarks.takeUnknownToMainSession();
     if (bookmarks.length > 0) this.#session.send(encode({ kind: 'bookmarks', bookmarks }));
     this.#session.send(message instanceof Uint8Array ? message : encode(message));
+    if ('kind' in message && message.kind === 'keepLease') this.#farSide.repeat(message);
   }
 
   sendAtOnce(message: ToGateway): void {
@@ -210,6 +216,7 @@ export class Connection {
     clearInterval(this.#ticker);
     clearTimeout(this.#redial);
     this.#chooser.onSessionEnded();
+    this.#farSide.setGateways([]);
     this.#closeFormer();
     if (onceRead && this.#session?.isWelcomed) closeOnceRead(this.#session, MAX_DEAD_LINK_TICKS * TICK_MS);
     else this.#session?.close();
@@ -336,6 +343,7 @@ export class Connection {
     };
     if (!this.listener.awaitsUrgentAnswer()) this.#closeFormer();
     this.#chooser.onSessionEnded();
+    this.#farSide.setGateways([]);
     this.#session = undefined;
     this.bookmarks.onMainSessionEnded();
     this.listener.onSessionLost();
@@ -394,6 +402,7 @@ export class Connection {
     } else if (session && this.#addresses.firstToAnswer !== undefined) {
       this.#chooser.onAnotherHasAnswered(session, this.#addresses.firstToAnswer);
     }
+    this.#farSide.tick(DEAD_LINK_TICKS + this.#dialTicks());
     this.#updateState();
     this.listener.onTick();
   }
@@ -428,12 +437,14 @@ export class Connection {
     if (this.#sessionToken !== this.tokens.current) {
       this.#sessionToken = this.tokens.current;
       this.send({ kind: 'renew', token: this.#sessionToken });
+      this.#farSide.send({ kind: 'renew', token: this.#sessionToken });
     }
     if (this.#session?.isWelcomed) this.#session.giveReceipt();
     if (this.#hasOverloadToReport) this.send({ kind: 'overloaded' });
     this.#hasOverloadToReport = false;
     this.#announcedSilenceMs = 0;
     this.send({ kind: 'probe', number: this.probes.next() });
+    this.#farSide.probe();
   }
 
   #onMessage(message: ToProcess): void {
@@ -463,6 +474,7 @@ export class Connection {
       this.#onGateways(message.gateways);
     } else if (message.kind === 'outOfTouch') {
       this.#chooser.onOutOfTouch(message.gateways);
+      this.#farSide.setGateways(this.#addresses.known(message.gateways));
     } else if (message.kind === 'bookmarks') {
       const elected = this.bookmarks.groupsInANewEra(message.bookmarks);
       if (!this.bookmarks.noteFromMainSession(message.bookmarks)) {
@@ -537,6 +549,7 @@ export class Connection {
   #dialAgain(pauseMs = this.#addresses.failAndDrawMs()): void {
     if (this.state === 'closed') return;
     this.#chooser.onSessionEnded();
+    this.#farSide.setGateways([]);
     this.#closeFormer();
     this.#session?.close();
     this.#session = undefined;

@@ -43,6 +43,7 @@ public final class Connection {
     private final Tokens tokens;
     private final Probes probes = new Probes();
     private final Bookmarks bookmarks = new Bookmarks();
+    private final FarSide farSide = new FarSide(this);
     private final Health health;
     private final RouteChooser.Memory moves = new RouteChooser.Memory();
     private final Alarm redial;
@@ -265,6 +266,9 @@ public final class Connection {
 
     public void send(ToGateway message) {
         send(message.encode());
+        if (message instanceof ToGateway.KeepLease word && state() != ConnectionState.CLOSED) {
+            farSide.repeat(word);
+        }
     }
 
     /** Sends at the end of this pass of the loop, or drops the message if there is no session. */
@@ -403,6 +407,7 @@ public final class Connection {
             }
             chooser.tick();
         }
+        farSide.tick();
         health.review();
         listener.onTick();
     }
@@ -455,6 +460,9 @@ public final class Connection {
             chooser.onReferral(referral.gateways());
         } else if (message instanceof ToProcess.OutOfTouch named && chooser != null) {
             chooser.onOutOfTouch(named.gateways());
+            farSide.setGateways(addresses().allBut(from.address()).stream()
+                    .filter(named.gateways()::contains)
+                    .toList());
         } else if (message instanceof ToProcess.Fallbacks fallbacks) {
             addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {
@@ -551,6 +559,7 @@ public final class Connection {
     }
 
     private void forgetSession() {
+        farSide.setGateways(List.of());
         bookmarks.onMainSessionEnded();
         if (chooser != null) {
             chooser.close();

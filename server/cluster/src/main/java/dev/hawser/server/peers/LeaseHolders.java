@@ -67,7 +67,7 @@ public final class LeaseHolders {
         return new ToGroup.Silences(ask.poll(), isListening, news);
     }
 
-    /** Says whether this server is a gateway that lets processes in. */
+    /** Says whether this server is a gateway that lets processes in, and has the majority that commits need. */
     public void setListening(boolean isListening) {
         this.isListening = isListening;
     }

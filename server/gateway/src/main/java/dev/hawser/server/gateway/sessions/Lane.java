@@ -254,7 +254,8 @@ public final class Lane {
         showProcessesTheWayOut();
         paths.leaseHolders()
                 .setListening(services.reception().whyClosed() == null
-                        && services.authenticator().canAcceptAnyToken());
+                        && services.authenticator().canAcceptAnyToken()
+                        && !lacksMajority());
         if (services.reception().isDraining()) {
             drain();
         }

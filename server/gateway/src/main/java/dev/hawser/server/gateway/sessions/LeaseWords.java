@@ -7,7 +7,9 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.peers.ToGroup;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What one session's process says about its leases. Its words queue behind an upload, so they are repeated while that arrives. */
 final class LeaseWords {
@@ -16,6 +18,10 @@ final class LeaseWords {
     private final Routes routes;
     private final RoomForShares room;
     private final Map<Long, ToGroup.KeepLease> openByToken = new HashMap<>();
+
+    /** The open leases whose last words could not be sent on. */
+    private final Set<Long> unheard = new HashSet<>();
+
     private long repeatAtMicros = Long.MIN_VALUE;
     private boolean hasHadAny;
 
@@ -37,11 +43,21 @@ final class LeaseWords {
             forget(keep.token());
         } else if (room.tryCover(openByToken.size() + 1)) {
             openByToken.put(keep.token(), word);
+            if (routes.isUnreachable(share.group()) || (share.isMoving() && routes.isUnreachable(share.movingTo()))) {
+                unheard.add(keep.token());
+            } else {
+                unheard.remove(keep.token());
+            }
         }
     }
 
     void forget(long token) {
         openByToken.remove(token);
+        unheard.remove(token);
+    }
+
+    boolean isAnyUnheard() {
+        return !unheard.isEmpty();
     }
 
     boolean isOpen(long token) {

@@ -373,7 +373,10 @@ final class Session implements Caller, Fetches.Reader {
         // A process moves only if it loses no share by that, so a request that has failed is reason enough.
         boolean isUnserved =
                 outlet.hasSaidUnavailableWithin(2 * services.routes().silence().patienceMicros());
-        List<String> news = (lacksShares || isCutOff || isUnserved) && !shortcut && !operators ? outOfTouch : List.of();
+        List<String> news =
+                (lacksShares || isCutOff || isUnserved || leaseWords.isAnyUnheard()) && !shortcut && !operators
+                        ? outOfTouch
+                        : List.of();
         if (!news.equals(outOfTouchTold)) {
             outOfTouchTold = news;
             send(new ToProcess.OutOfTouch(news));
