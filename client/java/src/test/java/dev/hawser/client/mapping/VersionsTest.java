@@ -3,8 +3,6 @@ package dev.hawser.client.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.HashMap;
-import java.util.Optional;
 import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import dev.hawser.Records;
@@ -22,7 +20,7 @@ import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.time.LocalTime;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
