@@ -23,3 +23,5 @@ In a table with semicolons, `24,512` beside `12,19` needs no option either. `53.
 **Test.** Two tests in `CsvTest` have the prices and the tonnes, and `aHeaderThatHasANameWhichTheCommandLooksForLeavesNoDoubt` failed before its fix. `CsvTest.aHeaderWithNumbersNeedsNoOption` and `anEarlyEmptyRowAmongTextNeedsNoOption` are expected to fail.
 
 **Review** of the argument, by a reader who did not write it. It holds: one file can be either table, so a reader that takes it stores one of them wrongly. Only a rule that the first row is always the header escapes it, and that rule was the earlier bug.
+
+**Second review,** of the argument as it now stands and of `CsvTable.refuseDoubtfulHeader`, by a reader who wrote neither. It holds, on a premise that it should name: that a table without a header, or with a title as wide as itself, must never be stored wrongly. The manual of 0.4.0 allowed neither, while the refused tables kept to it. So these could be imported again, but only by misreading those, and the refusal is a choice between two promises. It is the right one, as it stores nothing and names `--header`, which settles both cases. The argument is about the file alone. A map that already has entries with just the header's fields would settle a repeated import, but no first one.

@@ -189,6 +189,31 @@ class BackupTest {
     }
 
     @Test
+    void aCutLacksAnIndexOnlyIfItHasWhatPrecededItsDropping() throws IOException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser application = cluster.connect();
+            SharedCounter boxes = application.create("yard").counter("boxes");
+            String index = Json.write(new IndexDefinition("numbers", "yard", "slots", "number", true));
+            application.admin("create-index", index);
+            var snapshotTaken = new AtomicBoolean();
+            var isDropped = new AtomicBoolean();
+            Hawser backup = cluster.connect();
+            Hawser overtaken = spying(backup, call -> {
+                if (call.equals("snapshot") && backup.snapshot().holds("yard")) {
+                    snapshotTaken.set(true);
+                } else if (snapshotTaken.get() && !isDropped.getAndSet(true)) {
+                    application.runAsync(tx -> boxes.add(tx, 1)).join();
+                    application.admin("drop-index", index);
+                }
+            });
+
+            Manifest manifest = Cut.take(overtaken, Duration.ofSeconds(60)).writeTo(file);
+
+            assertThat(manifest.indexes()).hasSize(manifest.objects() == 0 ? 1 : 0);
+        }
+    }
+
+    @Test
     void whatIsMovedOutOfAShareBeforeItsGroupHearsOfItsDeletionIsInTheCut()
             throws IOException, OutcomeUnknownException {
         try (var cluster = TestCluster.start(SMALL)) {
@@ -200,12 +225,13 @@ class BackupTest {
             var listings = new AtomicInteger();
             // For twenty listings the directory has marked the share, and its group still takes commits.
             InvocationHandler slowDeletion = (proxy, method, arguments) -> {
-                if (method.getName().equals("admin") && listings.incrementAndGet() <= 20) {
+                boolean isListing = method.getName().equals("admin") && arguments[0].equals("shares");
+                if (isListing && listings.incrementAndGet() <= 20) {
                     var call = new ShareListing.Item("call", 0, 1, 1, true);
                     var yard = new ShareListing.Item("yard", 0, 1, 1, false);
                     return Json.write(new ShareListing(1, List.of(call, yard)));
                 }
-                if (method.getName().equals("admin") && listings.get() == 21) {
+                if (isListing && listings.get() == 21) {
                     application.run(tx -> {
                         aboard.add(tx, -1);
                         ashore.add(tx, 1);

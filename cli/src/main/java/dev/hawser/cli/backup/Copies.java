@@ -56,21 +56,32 @@ public final class Copies {
     /** Writes a backup of all shares to a new file. */
     static Manifest backUp(Hawser hawser, Path path, Duration patience) throws IOException {
         try (var scratch = new ScratchFile(BackupFile.folderOf(path))) {
-            Spool spool = scratch.newSpool();
-            RollingCopy copy = fill(spool, hawser, "*", patience);
-            List<IndexDefinition> indexes = indexesIn(hawser);
-            Instant timeOfDay = Futures.await(copy.findTimeOfDay());
-            return write(
-                    spool,
-                    copy.moment().history(),
-                    copy.moment().latest(),
-                    timeOfDay,
-                    indexes,
-                    revocationsIn(hawser),
-                    copy.reached(),
-                    consumersIn(hawser),
-                    path);
+            return backUp(scratch.newSpool(), hawser, path, patience);
         }
+    }
+
+    static Manifest backUp(Spool spool, Hawser hawser, Path path, Duration patience) throws IOException {
+        var watch = new IndexWatch(hawser);
+        RollingCopy copy = fill(spool, hawser, "*", patience);
+        long deadlineNanos = System.nanoTime() + patience.toNanos();
+        while (watch.findsChange()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IllegalStateException("No backup was taken, because " + IndexWatch.OBSTACLE + ".");
+            }
+            copy.moveOn();
+            finish(copy, patience);
+        }
+        Instant timeOfDay = Futures.await(copy.findTimeOfDay());
+        return write(
+                spool,
+                copy.moment().history(),
+                copy.moment().latest(),
+                timeOfDay,
+                watch.indexes(),
+                revocationsIn(hawser),
+                copy.reached(),
+                consumersIn(hawser),
+                path);
     }
 
     static Manifest write(

@@ -76,6 +76,7 @@ public final class Cut {
     /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. */
     static Cut takeThrough(long history, long time, List<ConsumerEntry> consumers, Hawser hawser, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
+        var indexes = new IndexWatch(hawser);
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
         long holdAtNanos = listedAtNanos + HOLD_AFTER.toNanos();
@@ -135,14 +136,12 @@ public final class Cut {
             } else if (snapshot.time() < time && !copies.isEmpty()) {
                 obstacle = "the gateway has not reached the time of the last commit";
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
+            } else if (indexes.findsChange() || indexes.hasFoundChangeWithin(snapshot.age())) {
+                obstacle = IndexWatch.OBSTACLE;
+                LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
                 return new Cut(
-                        history,
-                        snapshot.time(),
-                        copies,
-                        Copies.indexesIn(hawser),
-                        Copies.revocationsIn(hawser),
-                        consumers);
+                        history, snapshot.time(), copies, indexes.indexes(), Copies.revocationsIn(hawser), consumers);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the increments of one log what the history lacks: the directory's indexes, revocations and chronicle, and the consumers. */
+/** Adds to the increments what the history lacks: the directory's indexes, revocations and chronicle, and the consumers. */
 final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
@@ -23,40 +23,57 @@ final class DirectoryWatch {
     private static final long CONSUMERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final HawserClient hawser;
+    private final BackupConsumer own;
     private long version;
+    private List<IndexDefinition> indexes = List.of();
     private @Nullable Revocations revocations;
+    private long loggedVersion;
+    private @Nullable Revocations loggedRevocations;
     private long chronicledThrough;
     private @Nullable CompletableFuture<Chronicle> asked;
     private @Nullable List<ConsumerEntry> consumers;
     private CompletableFuture<List<ConsumerEntry>> listing;
     private long listedAtNanos = System.nanoTime();
 
-    DirectoryWatch(HawserClient hawser) {
+    DirectoryWatch(HawserClient hawser, BackupConsumer own) {
         this.hawser = hawser;
-        listing = hawser.feeds().listForBackup();
+        this.own = own;
+        listing = own.listForBackup();
+    }
+
+    /** Has the next increment say everything again. It needs no directory for what it has already read. */
+    void beginLog() {
+        loggedVersion = 0;
+        loggedRevocations = null;
+        chronicledThrough = 0;
+        asked = null;
+        consumers = null;
     }
 
     /** Takes an increment, and the version of the directory as of its end. */
     LoggedIncrement complete(Increment increment, long reachedVersion) {
-        boolean hasChanged = reachedVersion != version;
-        version = reachedVersion;
-        List<IndexDefinition> indexes = hasChanged ? Copies.indexesIn(hawser) : List.of();
-        Revocations revoked = hasChanged ? changedRevocations() : null;
+        if (reachedVersion != version) {
+            indexes = Copies.indexesIn(hawser);
+            revocations = Copies.revocationsIn(hawser);
+            version = reachedVersion;
+        }
+        boolean hasChanged = version != loggedVersion;
+        loggedVersion = version;
         boolean isChronicleDue = increment.wholeAtMicros() != 0
                 || chronicledThrough < increment.through().time();
         return new LoggedIncrement(
                 increment,
                 hasChanged,
-                indexes,
-                revoked,
+                hasChanged ? indexes : List.of(),
+                changedRevocations(),
                 isChronicleDue ? nextChronicle() : Chronicle.NONE,
                 changedConsumers());
     }
 
     private @Nullable Revocations changedRevocations() {
-        Revocations before = revocations;
-        revocations = Copies.revocationsIn(hawser);
-        return revocations.equals(before) ? null : revocations;
+        Revocations before = loggedRevocations;
+        loggedRevocations = revocations;
+        return Objects.equals(revocations, before) ? null : revocations;
     }
 
     /** It waits for nothing, and so goes by the last answer that has come. */
@@ -66,7 +83,7 @@ final class DirectoryWatch {
             consumers = listing.isCompletedExceptionally() ? before : listing.join();
             if (System.nanoTime() - listedAtNanos >= CONSUMERS_EVERY_NANOS) {
                 listedAtNanos = System.nanoTime();
-                listing = hawser.feeds().listForBackup();
+                listing = own.listForBackup();
             }
         }
         return Objects.equals(consumers, before) ? null : consumers;

@@ -1,7 +1,6 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.ConnectionState;
-import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.NotRetainedException;
@@ -11,7 +10,6 @@ import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.IncrementReader;
-import dev.hawser.client.feed.FeedReader;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.HistoryStatus;
@@ -23,7 +21,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -31,7 +28,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,17 +36,7 @@ import org.jspecify.annotations.Nullable;
  * lasts. Later bases, which keep restores short, are made from the folder itself on a second thread.
  */
 final class Follower implements AutoCloseable {
-    private static final String CONSUMER_PREFIX = "hawser.continuous-backup/";
-
-    /** Earlier builds used this, which an application's consumer may have too. */
-    private static final String FORMER_CONSUMER_PREFIX = "backup/";
-
-    /** Matches the consumers of continuous backups. */
-    static final Pattern CONSUMER = Pattern.compile(CONSUMER_PREFIX + "[0-9a-f]{8}");
-
     private static final Duration REST = Duration.ofMillis(200);
-    private static final Duration SYNC_EVERY = Duration.ofMillis(200);
-    private static final Duration ACKNOWLEDGE_EVERY = Duration.ofSeconds(1);
     private static final int TRIES_FOR_HISTORY = 25;
     private static final long LOG_BYTES = 256 << 20;
 
@@ -163,7 +149,10 @@ final class Follower implements AutoCloseable {
             throw new IllegalStateException(folder.path()
                     + " holds the backup of another cluster. One that was restored needs a new folder too.");
         }
+        var consumer = new BackupConsumer(hawser.feeds(), folder);
         if (hasGap || folder.bases().isEmpty()) {
+            consumer.beginAfresh();
+            report.accept("Copying the cluster, as the consumer '%s'.".formatted(consumer.name()));
             reportBase(Copies.backUp(hawser, folder.base(number), patience));
             hasGap = false;
         }
@@ -178,16 +167,11 @@ final class Follower implements AutoCloseable {
             noteGap();
             return;
         }
-        // The cluster needs the consumer only to warn when the backup falls behind.
-        String path = folder.path().toRealPath().toString();
-        // A copy of the folder has its id, and a folder on another machine may have its path.
-        String consumer = CONSUMER_PREFIX + HexFormat.of().toHexDigits((path + folder.id()).hashCode());
-        Feed progress = hawser.feed(consumer, "*", Feed.Start.NOW);
-        hawser.removeConsumer(FORMER_CONSUMER_PREFIX + HexFormat.of().toHexDigits(path.hashCode()));
         report.accept("Following the cluster from cluster time %d, as the consumer '%s'."
-                .formatted(position.time(), consumer));
+                .formatted(position.time(), consumer.name()));
 
         var reader = new IncrementReader(hawser.feeds(), "*", position);
+        var directory = new DirectoryWatch(hawser, consumer);
         for (; ; number++) {
             Increment first = Futures.await(reader.next());
             // This comes after the first page, whose own position shows any later rollback.
@@ -199,7 +183,7 @@ final class Follower implements AutoCloseable {
                 if (merging.isDone() && position.isEndOfTime()) {
                     mergeIfDue(number, position.time());
                 }
-                position = fill(log, first, reader, progress);
+                position = fill(log, first, reader, directory, consumer);
             }
         }
     }
@@ -219,28 +203,22 @@ final class Follower implements AutoCloseable {
     }
 
     /** Returns the position at which the log has become full or old enough to end. */
-    private HistoryPosition fill(RecordWriter log, Increment first, IncrementReader reader, Feed progress)
+    private HistoryPosition fill(
+            RecordWriter log,
+            Increment first,
+            IncrementReader reader,
+            DirectoryWatch directory,
+            BackupConsumer consumer)
             throws IOException {
         long startNanos = System.nanoTime();
-        long syncedNanos = startNanos;
-        long acknowledgedNanos = startNanos;
+        var pace = new LogPace(System::nanoTime, log::sync, consumer::acknowledge);
         long bytes = 0;
-        var directory = new DirectoryWatch(hawser);
+        directory.beginLog();
         for (Increment next = first; ; next = Futures.await(reader.next())) {
             bytes += log.write(directory.complete(next, reader.reachedVersion())::write);
-            long nowNanos = System.nanoTime();
             boolean isOver = bytes >= LOG_BYTES
-                    || nowNanos - startNanos >= baseInterval().toNanos();
-            if (isOver || reader.isCaughtUp() || nowNanos - syncedNanos >= SYNC_EVERY.toNanos()) {
-                log.sync();
-                // A slow sync must not make the next one due at once.
-                syncedNanos = System.nanoTime();
-            }
-            if (syncedNanos - acknowledgedNanos >= ACKNOWLEDGE_EVERY.toNanos()) {
-                var unused = ((FeedReader) progress)
-                        .acknowledgeThrough(next.through().wholeTime());
-                acknowledgedNanos = nowNanos;
-            }
+                    || System.nanoTime() - startNanos >= baseInterval().toNanos();
+            pace.onWritten(next.through().wholeTime(), isOver || reader.isCaughtUp());
             if (isOver) {
                 return next.through();
             } else if (reader.isCaughtUp()) {

@@ -112,7 +112,7 @@ public final class Restorer {
     /** A continuous backup does not follow a restored cluster, so its consumer would only be reported as lost. */
     private void add(List<ConsumerEntry> consumers) {
         for (ConsumerEntry consumer : consumers) {
-            if (!Follower.CONSUMER.matcher(consumer.name()).matches()) {
+            if (!BackupConsumer.NAMES.matcher(consumer.name()).matches()) {
                 Futures.await(((HawserClient) hawser).feeds().restore(backup, consumer));
             }
         }

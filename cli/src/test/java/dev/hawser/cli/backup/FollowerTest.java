@@ -1,0 +1,124 @@
+package dev.hawser.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.FeedConsumer;
+import dev.hawser.Hawser;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.Increment;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+class FollowerTest {
+    private final BackupFolder folder;
+
+    FollowerTest(@TempDir Path path) {
+        folder = new BackupFolder(path);
+    }
+
+    @Test
+    void theFormerConsumerStaysUntilTheFolderHasWhatItHeldBack() throws Throwable {
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+            String former = "backup/%08x"
+                    .formatted(folder.path().toRealPath().toString().hashCode());
+            hawser.feed(former, "*");
+
+            followUntil("Following the cluster", cluster);
+            assertThat(hawser.consumers()).map(FeedConsumer::name).hasSize(2).contains(former);
+
+            following(cluster, () -> await(() -> hawser.consumers().size() == 1));
+            assertThat(hawser.consumers().get(0).name()).matches(BackupConsumer.NAMES);
+        }
+    }
+
+    @Test
+    void theConsumerHoldsTheHistoryWhileTheFirstBaseIsCopied() throws IOException {
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+
+            followUntil("Wrote a base", cluster);
+
+            assertThat(hawser.consumers()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aNewLogListsTheIndexesWithoutAskingTheDirectory() throws IOException {
+        try (var cluster = TestCluster.start(1)) {
+            var hawser = (HawserClient) cluster.connect();
+            var numbers = new IndexDefinition("numbers", "yard/*", "slots", "number", true);
+            hawser.admin("create-index", Json.write(numbers));
+            var wayToDirectory = (HawserClient) cluster.connect();
+            var watch = new DirectoryWatch(wayToDirectory, new BackupConsumer(hawser.feeds(), folder));
+            var increment =
+                    new Increment(HistoryPosition.after(1), 1, List.of(), false, List.of(), Slice.of(new byte[0]));
+            watch.complete(increment, 7);
+            wayToDirectory.close();
+
+            watch.beginLog();
+            LoggedIncrement first = watch.complete(increment, 7);
+
+            assertThat(first.listsIndexes()).isTrue();
+            assertThat(first.indexes()).containsExactly(numbers);
+            assertThat(first.revocations()).isNotNull();
+            assertThat(watch.complete(increment, 7).listsIndexes()).isFalse();
+        }
+    }
+
+    private void followUntil(String report, TestCluster cluster) {
+        assertThatThrownBy(() -> follow(cluster, line -> {
+                    if (line.startsWith(report)) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    private void following(TestCluster cluster, Executable work) throws Throwable {
+        var backup = new Thread(new FutureTask<>(() -> {
+            follow(cluster, line -> {});
+            return true;
+        }));
+        backup.start();
+        try {
+            work.execute();
+        } finally {
+            backup.interrupt();
+            backup.join();
+        }
+    }
+
+    private void follow(TestCluster cluster, Consumer<String> report) throws IOException {
+        try (var follower = new Follower(
+                () -> cluster.builder().asOperator().connect(),
+                folder.path(),
+                Duration.ofSeconds(1),
+                Duration.ofMinutes(1),
+                report)) {
+            follower.run();
+        }
+    }
+
+    private static void await(Callable<Boolean> condition) throws Exception {
+        for (int tries = 0; !condition.call(); tries++) {
+            assertThat(tries).as("the backup gets on").isLessThan(600);
+            Thread.sleep(50);
+        }
+    }
+}
