@@ -161,6 +161,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [checking-the-promises-6](checking-the-promises-6.md) | Does 0.4.0 keep them, with its recovery, its set of stores, its witnesses and its log of effects? |
 | [checking-the-promises-8](checking-the-promises-8.md) | Does it keep them with history, indexes, leases and HTTP? |
 | [checking-the-promises-9](checking-the-promises-9.md) | Does the release keep them, with ranges, rolling upgrades, imports, browsers and Spring? |
+| [checking-the-promises-10](checking-the-promises-10.md) | Does it keep them after the fixes for 0.5.0, with Java, TypeScript and HTTP on the same shares? |
 | [cut-off-gateways](cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |
 | [instruments](instruments.md) | How are a handoff, its floor and the stages of a commit timed on machines whose clocks do not agree? |
