@@ -12,7 +12,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** The commit with the first items of a large list or queue also writes a note into the share's map `$imports`, with the SHA-256 of all its items. The commit with the last items deletes the note. A run that finds its own note adds what is missing, and leaves alone what applications have added. Any other file meets a conflict, as before. `restore --shares` still refuses a share with other data.
 
-**What we did not choose.** A hash in the items' keys needs no note. But it is gone once workers have taken those items, and it does nothing for lists.
+**What we did not choose.** A hash in the items' keys needs no note. But it is gone once workers have taken those items, and it does nothing for lists. The note does not expire, and `--overwrite` heeds it, as an import is resumed with the same options and must not delete confirmed appends then. Its age cannot tell what the user means. Once the import is finished, a further run with `--overwrite` replaces the whole list.
 
 **Cost.** The feed and `hawser get` show the note, which only a list or queue of over 256 KB gets. It stays if the import is never finished.
 

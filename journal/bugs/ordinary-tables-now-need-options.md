@@ -14,7 +14,7 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 A header is also known by any name that the command looks for: `share`, `key`, or a column in `--share`, `--collection` or `--type`. An import with no option at all needs the column `share`, so both kinds of table now import in that way. Only in the first column does `share` prove nothing, as the title `Share,yard/A` has it there.
 
-In a table with semicolons, `24,512` beside `12,19` needs no option either. `53.551` in its place is still refused, as it may be a weight with grouped digits or a latitude that another program wrote.
+An attempt to read `24,512` with a decimal comma, if another column had `12,19`, [stored a wrong weight](a-comma-in-one-column-shrinks-the-numbers-of-another.md) and was undone too.
 
 **Cost.** Such tonnes, which 0.4.0 read as numbers, need `--decimal-mark` to become numbers.
 

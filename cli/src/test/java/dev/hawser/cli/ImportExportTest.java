@@ -237,12 +237,66 @@ class ImportExportTest {
 
     @Test
     void theDecimalMarkMakesNumbersOfWhatHadStayedText() throws IOException {
-        assertThat(loadRow("tonnes", "a,24.512").succeeded()).contains("--decimal-mark");
+        assertThat(loadRow("tonnes", "a,24.512").succeeded())
+                .contains("--decimal-mark", "--type 'x=number' --overwrite");
 
-        load("--share", "tonnes", "--decimal-mark", ".", "--overwrite").succeeded();
+        load("--share", "tonnes", "--decimal-mark", ".", "--type", "x=number", "--overwrite")
+                .succeeded();
 
         assertThat(hawser("export", "-c", CLUSTER.addresses(), "tonnes").succeeded())
                 .contains(":24.512}");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"b,--keep-existing", "a,--overwrite"})
+    void theDecimalMarkLeavesTheTextOfAMapAlone(String key, String option) throws IOException {
+        String share = "articles/" + key;
+        loadRow(share, "a,A.100").succeeded();
+        Files.writeString(file, "key;x;kg\n" + key + ";1.200;2,125");
+
+        load("--share", share, "--decimal-mark", ",", option).succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
+                .contains("\"x\":\"1.200\"", "\"kg\":2.125");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2", "2.50"})
+    void aMapOfIntegersGetsNoDecimalsForTheSakeOfAnother(String bulk) throws IOException {
+        String share = "maps/" + bulk;
+        loadRow(share + "/boxes", "a,3").succeeded();
+        loadRow(share + "/bulk", "a,1.50").succeeded();
+        Files.writeString(file, "key,to,x\nb,bulk," + bulk + "\nb,boxes,4");
+
+        assertThat(load("--share", share + "/{to}").failed()).contains("--type 'x=");
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share + "/*").succeeded())
+                .hasLineCount(2);
+    }
+
+    @Test
+    void theColumnsOfAKeyMustAgreeWithTheMapToo() throws IOException {
+        Files.writeString(file, "row,tier,box\n1,2,A");
+        load("--share", "tuples", "--key", "row,tier", "--type", "row=number", "--type", "tier=number")
+                .succeeded();
+
+        assertThat(load("--share", "tuples", "--key", "row,tier").failed()).contains("--type 'row=number'");
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), "tuples").succeeded())
+                .hasLineCount(1)
+                .contains("[1,2]");
+    }
+
+    @Test
+    void aTupleMustAgreeThoughTheRecordsLackItsParts() throws IOException {
+        Files.writeString(file, """
+                {"share":"parts","collection":"slots","key":["A",2],"value":{"box":"A"}}
+                """);
+        load().succeeded();
+        Files.writeString(file, "row,tier,box\nA,3,B");
+
+        assertThat(load("--share", "parts", "--key", "row,tier").failed()).contains("--type 'tier=number'");
+        load("--share", "parts", "--key", "row,tier", "--type", "tier=number").succeeded();
     }
 
     private Ran loadRow(String share, String row) throws IOException {

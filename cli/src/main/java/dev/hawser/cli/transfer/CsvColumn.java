@@ -68,7 +68,6 @@ final class CsvColumn {
     private @Nullable Type type;
     private DateTimeFormatter dates = DateTimeFormatter.ISO_LOCAL_DATE;
     private boolean isInferred;
-    private boolean isMarkGiven;
     private DecimalMark mark = DecimalMark.POINT;
     private long filled;
     private final Map<Type, Long> cellsByType = new EnumMap<>(Type.class);
@@ -79,7 +78,6 @@ final class CsvColumn {
     private final Map<DecimalMark, Cell> proofs = new EnumMap<>(DecimalMark.class);
 
     private @Nullable Cell ambiguous;
-    private boolean hasAmbiguousPoint;
 
     /** The marks with which it has a cell such as 1.10, whose last zero a float would lose. */
     private final Set<DecimalMark> paddedWith = EnumSet.noneOf(DecimalMark.class);
@@ -112,6 +110,12 @@ final class CsvColumn {
         if (parts.length > 1) {
             dates = datesOf(parts[1]);
         }
+    }
+
+    /** A key is a name, even if it has only digits. */
+    void inferKey() {
+        type = Type.TEXT;
+        isInferred = true;
     }
 
     private static DateTimeFormatter datesOf(String pattern) {
@@ -184,9 +188,8 @@ final class CsvColumn {
         observePadding(cell, DecimalMark.COMMA, withComma);
         if (withPoint == null || withComma == null) {
             proofs.putIfAbsent(withPoint != null ? DecimalMark.POINT : DecimalMark.COMMA, cell);
-        } else if (withPoint.compareTo(withComma) != 0) {
-            ambiguous = Objects.requireNonNullElse(ambiguous, cell);
-            hasAmbiguousPoint |= cell.text.contains(".");
+        } else if (ambiguous == null && withPoint.compareTo(withComma) != 0) {
+            ambiguous = cell;
         }
         return true;
     }
@@ -219,7 +222,6 @@ final class CsvColumn {
         Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
         numeric.forEach(column -> column.proofs.forEach(inTable::putIfAbsent));
         for (CsvColumn column : numeric) {
-            column.isMarkGiven = given != null;
             column.mark = given != null ? given : column.findMark(file, inTable, isSeparatedByCommas);
             if (column.isInferred && column.type == Type.NUMBER && column.paddedWith.contains(column.mark)) {
                 column.type = Type.DECIMAL;
@@ -249,10 +251,7 @@ final class CsvColumn {
         // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
         boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
         if (proofs.isEmpty()) {
-            // Such a table groups no digits by commas. But a point in it may be another program's decimal mark.
-            if (!isSeparatedByCommas && !hasAmbiguousPoint && inTable.keySet().equals(Set.of(DecimalMark.COMMA))) {
-                return DecimalMark.COMMA;
-            } else if (ambiguous != null && !hasPoints) {
+            if (ambiguous != null && !hasPoints) {
                 String advice =
                         "'%s' in the column '%s' can be read in two ways. Give --decimal-mark . or --decimal-mark ,"
                                 .formatted(ambiguous.text, name);
@@ -262,7 +261,9 @@ final class CsvColumn {
                     throw file.badLine(ambiguous.line, advice + " or --type '" + name + "=text'");
                 }
                 type = Type.TEXT;
-                doubt = "Line %d: %s for numbers. The column stays text.%n".formatted(ambiguous.line, advice);
+                doubt =
+                        "Line %d: %s for numbers. The column stays text. To replace that text later, also give --type '%s=number' --overwrite.%n"
+                                .formatted(ambiguous.line, advice, name);
             }
             return DecimalMark.POINT;
         }
@@ -287,12 +288,8 @@ final class CsvColumn {
      * change. It throws if that type would not keep the cells as they are.
      */
     boolean agreeWith(List<HeldTypes> all, TextFile file) {
-        // The command itself advises --decimal-mark, for numbers that it has stored as text.
-        boolean replacesText = isMarkGiven && ambiguous != null && proofs.isEmpty();
-        List<HeldTypes> maps = all.stream()
-                .filter(held -> held.field().equals(name))
-                .filter(held -> !(replacesText && held.inMap().containsKey(Type.TEXT)))
-                .toList();
+        List<HeldTypes> maps =
+                all.stream().filter(held -> held.field().equals(name)).toList();
         Type own = Objects.requireNonNull(type);
         HeldTypes other =
                 maps.stream().filter(held -> !held.allow(own)).findFirst().orElse(null);

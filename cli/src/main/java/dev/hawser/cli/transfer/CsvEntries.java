@@ -74,8 +74,7 @@ final class CsvEntries implements EntrySource {
                 .toList();
         observe(used);
         untypedKeys = key.stream().filter(column -> !column.hasType()).toList();
-        // A key is a name, even if it has only digits.
-        key.stream().filter(column -> !column.hasType()).forEach(column -> column.setType("text"));
+        untypedKeys.forEach(CsvColumn::inferKey);
         CsvColumn.decide(used, file, mark, table.isSeparatedByCommas());
     }
 
@@ -215,7 +214,7 @@ final class CsvEntries implements EntrySource {
                                 || row.cells().get(column.index).isBlank());
     }
 
-    /** Returns the fields whose types it has taken from their cells. */
+    /** Returns the fields that the user has given no type. */
     List<String> inferredFields() {
         return fields.stream()
                 .filter(CsvColumn::isInferred)
@@ -223,10 +222,14 @@ final class CsvEntries implements EntrySource {
                 .toList();
     }
 
-    /** Gives those the types that the cluster's maps hold, and tells whether any has changed. */
+    List<String> keyNames() {
+        return key.stream().map(column -> column.name).toList();
+    }
+
+    /** Gives the columns without --type the types that the cluster's maps hold, and tells whether any has changed. */
     boolean agreeWith(List<HeldTypes> held) {
-        for (CsvColumn column : fields) {
-            if (column.agreeWith(held, file)) {
+        for (CsvColumn column : columns) {
+            if (column.isInferred() && column.agreeWith(held, file)) {
                 adapted.add(column);
             }
         }

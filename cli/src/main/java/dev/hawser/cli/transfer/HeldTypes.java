@@ -13,30 +13,33 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.values.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The types that one field has in a map of the cluster, and in the rows of a table that go there. Each has the key of an example.
+ * The types that one field, or one part of a tuple key, has in a map of the cluster, and in the rows of a table that go there. Each has the key of an example.
  */
 record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map<CsvColumn.Type, Key> inTable) {
     /** The members of a sealed type may each give a name another type. */
-    private record Field(@Nullable ByteBuffer member, String name) {}
+    private record Field(@Nullable ByteBuffer member, String name, boolean isOfKey) {}
 
     /** Returns them for each of the fields and each map that has it both in the cluster and in the spool. */
-    static List<HeldTypes> find(List<String> fields, Spool spool, Hawser hawser, Generations generations) {
+    static List<HeldTypes> find(
+            List<String> fields, List<String> parts, Spool spool, Hawser hawser, Generations generations) {
         List<HeldTypes> found = new ArrayList<>();
         for (List<ListedShare> batch : ShareLoader.batchesOf(spool)) {
             List<ListedShare> existing = batch.stream()
                     .filter(share -> generations.exists(share.name()))
                     .toList();
-            if (!existing.isEmpty() && !fields.isEmpty()) {
+            if (!existing.isEmpty() && (!fields.isEmpty() || parts.size() > 1)) {
                 List<Share> opened =
                         hawser.open(existing.stream().map(ListedShare::name).toList());
                 for (ListedShare share : existing) {
@@ -44,7 +47,7 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
                             .reader(share.name())
                             .base()
                             .pages();
-                    found.addAll(compare(share.name(), fields, held, spool.read(share)));
+                    found.addAll(compare(share.name(), fields, parts, held, spool.read(share)));
                 }
                 opened.forEach(Share::close);
             }
@@ -52,13 +55,14 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
         return found;
     }
 
-    private static List<HeldTypes> compare(String share, List<String> fields, Pages held, Pages wanted) {
+    private static List<HeldTypes> compare(
+            String share, List<String> fields, List<String> parts, Pages held, Pages wanted) {
         List<HeldTypes> found = new ArrayList<>();
         for (Key key = wanted.firstIn(KeyRange.ORDINARY); key != null; ) {
             KeyRange map = InOrder.rangeOf(CollectionKey.owning(key), key);
-            Map<Field, Map<CsvColumn.Type, Key>> inMap = typesIn(held, map, fields);
+            Map<Field, Map<CsvColumn.Type, Key>> inMap = typesIn(held, map, fields, parts, HeldTypes::typeOf);
             if (!inMap.isEmpty()) {
-                typesIn(wanted, map, fields).forEach((field, inTable) -> {
+                typesIn(wanted, map, fields, parts, HeldTypes::typeOfCell).forEach((field, inTable) -> {
                     if (inMap.containsKey(field)) {
                         found.add(new HeldTypes(share, field.name, inMap.get(field), inTable));
                     }
@@ -69,20 +73,46 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
         return found;
     }
 
-    private static Map<Field, Map<CsvColumn.Type, Key>> typesIn(Pages pages, KeyRange map, List<String> fields) {
+    private static Map<Field, Map<CsvColumn.Type, Key>> typesIn(
+            Pages pages,
+            KeyRange map,
+            List<String> fields,
+            List<String> parts,
+            Function<Slice, CsvColumn.Type> typeOf) {
         Map<Field, Map<CsvColumn.Type, Key>> types = new LinkedHashMap<>();
         InOrder.scan(pages, map, (key, object) -> {
+            CollectionKey owner = parts.size() > 1 ? CollectionKey.owning(key) : null;
+            List<?> tuple = owner == null ? List.of() : owner.partsOf(key);
+            for (int i = 0; i < Math.min(tuple.size(), parts.size()); i++) {
+                types.computeIfAbsent(
+                                new Field(null, parts.get(i), true), unused -> new EnumMap<>(CsvColumn.Type.class))
+                        .putIfAbsent(typeOfPart(tuple.get(i)), key);
+            }
             Slice named = Fields.find(object, "$type");
             ByteBuffer member = named == null ? null : ByteBuffer.wrap(named.array(), named.offset(), named.length());
             for (String field : fields) {
                 Slice value = Fields.find(object, field);
                 if (value != null && !Tag.NULL.marks(value)) {
-                    types.computeIfAbsent(new Field(member, field), unused -> new EnumMap<>(CsvColumn.Type.class))
-                            .putIfAbsent(typeOf(value), key);
+                    types.computeIfAbsent(
+                                    new Field(member, field, false), unused -> new EnumMap<>(CsvColumn.Type.class))
+                            .putIfAbsent(typeOf.apply(value), key);
                 }
             }
         });
         return types;
+    }
+
+    private static CsvColumn.Type typeOfPart(Object part) {
+        return part instanceof String
+                ? CsvColumn.Type.TEXT
+                : part instanceof Number ? CsvColumn.Type.INTEGER : CsvColumn.Type.UUID;
+    }
+
+    /** A cell without a fraction is a decimal only for the sake of other rows, which may go to another map. */
+    private static CsvColumn.Type typeOfCell(Slice value) {
+        return Tag.DECIMAL.marks(value) && Values.toDecimal(value).scale() == 0
+                ? CsvColumn.Type.INTEGER
+                : typeOf(value);
     }
 
     private static CsvColumn.Type typeOf(Slice value) {
@@ -99,12 +129,14 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
         };
     }
 
-    /** Tells whether a column of the type brings no new mixture into the map. Integers alone do not tell floats from decimals. */
+    /** Tells whether a column of the type brings no new mixture into the map. Integers alone do not tell floats from decimals, so the fractions of its own rows may be either. */
     boolean allow(CsvColumn.Type type) {
         boolean isWhole = inMap.containsKey(CsvColumn.Type.INTEGER)
                 && Stream.of(CsvColumn.Type.NUMBER, CsvColumn.Type.DECIMAL).noneMatch(inMap::containsKey);
         return inMap.containsKey(type)
-                || (isWhole && (type == CsvColumn.Type.NUMBER || type == CsvColumn.Type.DECIMAL))
+                || (isWhole
+                        && inTable.containsKey(type)
+                        && (type == CsvColumn.Type.NUMBER || type == CsvColumn.Type.DECIMAL))
                 || (type == CsvColumn.Type.NUMBER && inMap.keySet().containsAll(inTable.keySet()));
     }
 }

@@ -109,7 +109,8 @@ public final class ImportCommand extends PrintingCommand {
                     Stream.concat(spool.shares().stream().map(ListedShare::name), staging.referencedShares().stream())
                             .toList());
             if (source instanceof CsvEntries table
-                    && table.agreeWith(HeldTypes.find(table.inferredFields(), spool, hawser, generations))) {
+                    && table.agreeWith(
+                            HeldTypes.find(table.inferredFields(), table.keyNames(), spool, hawser, generations))) {
                 out().println(table.describeAdapted());
                 spool = scratch.newSpool();
                 entries = new Staging(file, table, spool).run();

@@ -50,6 +50,8 @@ class CsvTest {
             t.csv | key,m,kg~a,"12,19",24.500                  | line 2: '24.500' | --decimal-mark , | a={"m":12.19,"kg":24500}
             t.csv | Yard,A~On,1/9/27~,~Slot,1/9/27~A1,full | line 1: | --header 4 | A1={"Slot":"A1","1/9/27":"full"}
             t.csv | key;m;kg~a;12,19;24.500                    | line 2: '24.500' | --decimal-mark , | a={"m":12.19,"kg":24500}
+            t.csv | key;m;t~a;12,19;24,512                     | line 2: '24,512' | --decimal-mark , | a={"m":12.19,"t":24.512}
+            t.tsv | key>bays>kg~a>1,2>24,500                   | line 2: '24,500' | --type kg=text   | a={"bays":1.2,"kg":"24,500"}
             t.csv | key;m;day~a;12,19;13.10                    | line 2: '12,19'  | --type day=text  | a={"m":12.19,"day":"13.10"}
             t.csv | key;length, m~a;12,19                      | line 1:          | --separator ;    | a={"length, m":12.19}
             t.tsv | key,n~a,1                                  | line 1:          | --separator ,    | a={"n":1}
@@ -82,7 +84,6 @@ class CsvTest {
             t.csv | slot,to~~a,Ulm~~b,Bonn                          | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
             t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":{"$decimal":"12.50"},"t":1.234} b={"eur":{"$decimal":"3.25"},"t":2}
             t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
-            t.csv | key;m;t~a;12,19;24,512                          | a={"m":12.19,"t":24.512}
             t.csv | key,$decimal~a,1                                | a={"$record":{"$decimal":1}}
             """)
     void aTableThatLeavesNoDoubtNeedsNoOption(String name, String table, String expected) throws IOException {
