@@ -189,3 +189,32 @@ test('a copy outlasts a replacement that breaks off, and the next one brings its
   await second;
   expect(changed).toEqual(['b', 'b2']);
 });
+
+// journal/bugs/a-range-is-dropped-under-a-new-watcher.md
+test.for([true, false])('a copy that is arriving drops no range if a watcher comes meanwhile: %s', async (watches) => {
+  const { gateway, hawser } = await ScriptedGateway.start();
+  const open = async (from: string, kind: 'open' | 'reopen', time: number, meanwhile?: () => unknown) => {
+    const opening = hawser.open('rail', { ranges: [{ collection: 'slots', from, to: `${from}~` }] });
+    await vi.advanceTimersByTimeAsync(260);
+    await gateway.opened(gateway.sent(kind).at(-1)!.request, 3);
+    await gateway.freshCopy(3, putSlot('a', 'box'), putSlot('b', 'other'));
+    meanwhile?.();
+    await gateway.endFrame(time, gateway.lastProbe);
+    return opening;
+  };
+  const first = await open('a', 'open', 200);
+  const slots = (await open('b', 'reopen', 300)).map<string>('slots');
+  first.close();
+  const changed: string[] = [];
+
+  await open('c', 'reopen', 400, () => watches && hawser.watch((_, all) => changed.push(...slots.changedKeys(all))));
+  await gateway.entry(3, 450, putSlot('a', 'empty'), putSlot('c', 'box'));
+  await gateway.endFrame(500);
+
+  expect(changed).toEqual(watches ? ['a', 'c'] : []);
+  expect(['a', 'b', 'c'].map((slot) => resultOrError(() => slots.get(hawser.snapshot(), slot)))).toEqual([
+    watches ? 'empty' : 'RangeNotOpenError',
+    'other',
+    'box',
+  ]);
+});

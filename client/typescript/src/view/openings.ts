@@ -73,6 +73,7 @@ export class Openings {
   ) {
     this.narrowings = new Narrowings(connection);
     views.onReplaced = ({ name, ranges }) => this.narrowings.set(name, ranges);
+    views.isWatched = () => this.watchers.size > 0;
     views.isOfUse = (shown) =>
       [...shown].some((name) => this.#users.has(name)) ||
       [...this.#waiting].some(({ names }) => names.every((name) => shown.has(name)));
@@ -273,7 +274,7 @@ export class Openings {
       this.narrowings.set(name, both);
       const isWanted = () => this.#waiting.has(opening) && !this.connection.isUnavailable(copy.id);
       this.#reopen([{ copy, view: 0 }], isWanted, (_, failure) => {
-        if (!failure) return this.views.replace(copy, this.watchers.size > 0 ? both : wanted);
+        if (!failure) return this.views.replace(copy, both, wanted);
         this.narrowings.set(name, copy.ranges);
         if (isWanted()) opening.end(failure);
       });

@@ -5,7 +5,7 @@ import { readFields } from '../kernel/fields.js';
 import { KeyRanges } from '../kernel/key-ranges.js';
 import { contains, firstInBoth, type Key, type KeyRange, type Span, withPrefix } from '../kernel/keys.js';
 import { MalformedError, Reader } from '../kernel/reader.js';
-import { diff, type Entry, get, scan, scanBackwards, type Tree } from '../kernel/tree.js';
+import { diff, type Entry, get, remove, scan, scanBackwards, type Tree } from '../kernel/tree.js';
 import type { Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { readSpan } from '../wire/attempt.js';
@@ -100,6 +100,12 @@ export class ShareCopy extends ShareReader {
 
   emptied(): ShareCopy {
     return new ShareCopy(this.id, this.identity, undefined, this.ranges);
+  }
+
+  narrowedTo(ranges: KeyRanges): ShareCopy {
+    const dropped = this.ranges.without(ranges).flatMap((range) => scan(this.tree, range));
+    const tree = dropped.reduce((rest, { key }) => remove(rest, key), this.tree);
+    return new ShareCopy(this.id, this.identity, tree, ranges);
   }
 
   /** Returns its ranges as they were when the share had another copy, or none. */

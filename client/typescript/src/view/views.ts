@@ -51,10 +51,14 @@ export class Views {
   servesUnopenedShares = false;
   /** Hears that a copy of other ranges has taken the place of an earlier one. */
   onReplaced: (copy: ShareCopy) => void = () => {};
+  /** Tells whether no range may be dropped just now. */
+  isWatched: () => boolean = () => false;
   /** Hears of a frame while the latest snapshot is still without it. */
   onFrame: (frame: Frame) => void = () => {};
 
   readonly #staged = new Map<number, { identity: ShareIdentity; tree: Tree; ranges: KeyRanges }>();
+  /** For each staged copy that replaces another, the ranges that it need keep. */
+  readonly #stagedNeeds = new Map<number, KeyRanges>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #stagedCatchUps = new Set<number>();
   readonly #received = new Map<number, ShareCopy>();
@@ -113,8 +117,9 @@ export class Views {
     this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined, ranges });
   }
 
-  /** Expects a copy of other ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */
-  replace({ id, identity }: ShareCopy, ranges: KeyRanges): void {
+  /** Expects a copy of more ranges in the next frame. If that is lost on the way, the share goes on with the copy that it has. */
+  replace({ id, identity }: ShareCopy, ranges: KeyRanges, needed: KeyRanges): void {
+    this.#stagedNeeds.set(id, needed);
     this.rejoin(new ShareCopy(id, identity, undefined, ranges));
   }
 
@@ -142,6 +147,7 @@ export class Views {
 
   drop(id: number, name: string): void {
     this.#staged.delete(id);
+    this.#stagedNeeds.delete(id);
     this.#received.delete(id);
     this.#unavailable.delete(id);
     this.latest = this.latest.without(name);
@@ -152,12 +158,14 @@ export class Views {
   setAside(id: number): void {
     this.#unavailable.set(id, { copy: this.#received.get(id)!, view: this.receivedTime });
     this.#staged.delete(id);
+    this.#stagedNeeds.delete(id);
     this.#received.delete(id);
     this.#copiesChanged = true;
   }
 
   dropStaged(): void {
     this.#staged.clear();
+    this.#stagedNeeds.clear();
     this.#stagedCommits.length = 0;
     this.#stagedCatchUps.clear();
     this.#stagedCatchUp = false;
@@ -202,9 +210,19 @@ export class Views {
     if (probeSentAt?.isAfter(this.#freshAt)) this.#freshAt = probeSentAt;
     this.#findPartialCommits();
     this.onFrame({ view, commits: this.#stagedCommits, catchUps: this.#stagedCatchUps });
+    const needs = [...this.#stagedNeeds];
     this.dropStaged();
     this.#showThoseThatAreBack();
-    if (!this.isHeldBack && !this.#wouldLoseAllShares) this.#publish();
+    if (this.isHeldBack || this.#wouldLoseAllShares) return;
+    // This is decided only now, as a watcher may begin at any snapshot that still has the ranges.
+    if (!this.isWatched()) for (const [share, needed] of needs) this.#narrow(share, needed);
+    this.#publish();
+  }
+
+  #narrow(share: number, needed: KeyRanges): void {
+    const copy = this.#received.get(share)!.narrowedTo(needed);
+    this.#received.set(share, copy);
+    this.onReplaced(copy);
   }
 
   /** The last shares are set aside only to make way for an open, which may yet fail. */
