@@ -483,11 +483,9 @@ export class Hawser extends Handle {
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
     const { connection, ids, leases } = this.#engine;
-    const onceRead = leases.hasAny;
-    leases.closeAll();
     const last = ids.lastAcknowledgement();
     if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
-    connection.close('The connection has been closed.', { onceRead });
+    connection.close('The connection has been closed.', leases.closeAll());
   }
 
   async #open(names: string | readonly string[], create: boolean, ranges?: readonly Range[]): Promise<Share | Share[]> {

@@ -7,6 +7,7 @@ import { objectAfter, readChange } from './kernel/writes.js';
 import { objectOf } from './values/objects.js';
 import { encodeValue } from './values/values.js';
 import type { ShareIdentity } from './view/share-identity.js';
+import type { ToGateway } from './wire/to-gateway.js';
 
 const WORDS_PER_TTL = 8;
 const CHECK_AFTER_MS = 1000;
@@ -53,14 +54,11 @@ export class LeaseKeeper {
     if (this.#open.delete(lease)) this.#end(lease);
   }
 
-  /** Whether the cluster may still keep a lease for this connection. */
-  get hasAny(): boolean {
-    return this.#open.size + this.#closing.size + this.#beingChecked.size > 0;
-  }
-
-  closeAll(): void {
-    this.#repeatEnds();
-    for (const lease of this.#open.keys()) this.close(lease);
+  /** Returns the words that end all the leases which the cluster may still keep for this connection. */
+  closeAll(): ToGateway[] {
+    const leases = [...this.#open.keys(), ...this.#closing.keys(), ...this.#beingChecked];
+    this.#open.clear();
+    return leases.map((lease) => wordOn(lease, true));
   }
 
   /** Is called for ticks and for pulses, as a hidden page has hardly any ticks. */

@@ -1,6 +1,9 @@
+import { once } from 'node:events';
 import { expect, onTestFinished, test, vi } from 'vitest';
+import { WebSocket } from 'ws';
 import { LeaseLostError } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
+import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const cluster = useCluster('plain');
 
@@ -149,4 +152,33 @@ test('acquire waits in a share that is not open', async () => {
   });
 
   expect(await standby.transact((tx) => lease.isHeld(tx))).toBe(true);
+});
+
+// journal/bugs/closing-in-a-reconnect-leaves-leases.md
+test.for(['before', 'after'])(
+  'a connection ends its lease though it hears of a broken link %s its close',
+  async (when) => {
+    const { hawser, controllers } = await controller(`leases/broken-${when}`);
+    const sockets: WebSocket[] = [];
+    const holder = await cluster.connect({ openSocket: (url) => (sockets[sockets.length] = new WebSocket(url)) });
+    const lease = holder.lease((await holder.open(controllers.share)).map('controllers'), 'QC1', { ttlMs: 3_600_000 });
+    await holder.transact((tx) => lease.acquire(tx, 'holder'));
+
+    sockets.at(-1)!.terminate();
+    if (when === 'before') await once(sockets.at(-1)!, 'close');
+    holder.close();
+
+    await expect.poll(() => hawser.transact((tx) => controllers.has(tx, 'QC1')), { timeout: 20_000 }).toBe(false);
+  },
+);
+
+test('such a connection gives up soon if no gateway answers', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start(['a:1', 'b:1']);
+  hawser.lease(yard, 'QC1');
+  gateway.breakLink();
+
+  hawser.close();
+  await vi.advanceTimersByTimeAsync(1500);
+
+  expect(vi.getTimerCount()).toBe(0);
 });

@@ -30,6 +30,10 @@ export class Addresses {
     this.#next = Math.floor(Math.random() * urls.length);
   }
 
+  get all(): string[] {
+    return [...this.#urls, ...this.#learned];
+  }
+
   /** The addresses as gateways advertise them. */
   get hosts(): string[] {
     return this.#urls.map(hostOf);
@@ -116,7 +120,7 @@ export class Addresses {
 
   /** Returns those of some advertised addresses that the process may dial, the given ones first. */
   known(hosts: readonly string[]): string[] {
-    return [...this.#urls, ...this.#learned].filter((url) => hosts.includes(hostOf(url)));
+    return this.all.filter((url) => hosts.includes(hostOf(url)));
   }
 
   /** Returns all given addresses but one, in the order in which they would be dialled. */

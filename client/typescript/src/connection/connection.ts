@@ -9,7 +9,7 @@ import { FarSide } from './far-side.js';
 import { Moment } from './moment.js';
 import { Probes } from './probes.js';
 import { MAX_NAMED_SHARES, RouteChooser, type Succession } from './route-chooser.js';
-import { closeOnceRead } from './farewell.js';
+import { Farewell } from './farewell.js';
 import { Session, type SessionListener } from './session.js';
 import type { SocketOpener } from './socket.js';
 import type { Tokens } from './tokens.js';
@@ -210,20 +210,31 @@ export class Connection {
     this.#session?.flush();
   }
 
-  /** With `onceRead`, what was sent may still reach the gateway. */
-  close(why: string, { onceRead = false } = {}): void {
+  /** It is closed at once, and the last words are then taken to some gateway. */
+  close(why: string, lastWords: readonly ToGateway[] = []): void {
     if (this.state === 'closed') return;
     clearInterval(this.#ticker);
     clearTimeout(this.#redial);
     this.#chooser.onSessionEnded();
     this.#farSide.setGateways([]);
     this.#closeFormer();
-    if (onceRead && this.#session?.isWelcomed) closeOnceRead(this.#session, MAX_DEAD_LINK_TICKS * TICK_MS);
+    if (lastWords.length > 0) this.#sayFarewell(lastWords);
     else this.#session?.close();
     this.#session = undefined;
     this.#trouble = { code: 'unavailable', text: why };
     this.state = 'closed';
     this.listener.onTick();
+  }
+
+  #sayFarewell(lastWords: readonly ToGateway[]): void {
+    if (!this.isUp) this.#session?.close();
+    new Farewell(lastWords, {
+      urls: this.#addresses.all,
+      welcomeMs: (DEAD_LINK_TICKS + this.#dialTicks()) * TICK_MS,
+      silenceMs: MAX_DEAD_LINK_TICKS * TICK_MS,
+      hello: () => this.#candidateHello([]),
+      dial: (url, listener) => this.#dialCandidate(url, listener),
+    }).begin(this.isUp ? this.#session : undefined);
   }
 
   /** Closes after an error inside the client. A copy may have half of a frame, and commits that were made on it would be accepted. */

@@ -99,13 +99,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         if (connection.state() == ConnectionState.CLOSED) {
             return;
         }
-        boolean endsLeases = leases.hasAny();
-        leases.closeAll();
+        List<ToGateway> endsOfLeases = leases.closeAll();
         ids.lastAcknowledgement().ifPresent(connection::send);
-        if (endsLeases) {
-            farewell = connection.closeOnceRead(why);
-        } else {
+        if (endsOfLeases.isEmpty()) {
             connection.close(why);
+        } else {
+            farewell = connection.closeSaying(endsOfLeases, why);
         }
         shortcuts.closeAll();
         inbox.close();

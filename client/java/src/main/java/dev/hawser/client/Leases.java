@@ -23,11 +23,14 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a client's leases, keeps the open ones alive, and repeats the end of a closed one until its note has gone. */
@@ -93,15 +96,14 @@ final class Leases {
         repeatEnds();
     }
 
-    /** Tells whether the cluster may still keep a lease for this client. */
-    boolean hasAny() {
-        return !open.isEmpty() || !closing.isEmpty() || !beingChecked.isEmpty();
-    }
-
-    void closeAll() {
-        open.forEach(lease -> lease.tell(true));
+    /** Returns the words that end all the leases which the cluster may still keep for this client. */
+    List<ToGateway> closeAll() {
+        List<ToGateway> ends = Stream.of(open, closing, beingChecked)
+                .flatMap(Collection::stream)
+                .map(lease -> lease.word(true))
+                .toList();
         open.clear();
-        repeatEnds();
+        return ends;
     }
 
     private void repeatEnds() {
@@ -206,7 +208,11 @@ final class Leases {
         }
 
         private void tell(boolean ends) {
-            send.accept(new ToGateway.KeepLease(entry.share(), note.token(), ends));
+            send.accept(word(ends));
+        }
+
+        private ToGateway word(boolean ends) {
+            return new ToGateway.KeepLease(entry.share(), note.token(), ends);
         }
     }
 }

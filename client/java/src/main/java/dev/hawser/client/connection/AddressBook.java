@@ -64,13 +64,18 @@ final class AddressBook {
         return address;
     }
 
-    /** Returns all addresses but one, in the order in which they would be dialled. */
-    List<String> allBut(String avoided) {
+    /** Returns all addresses, in the order in which they would be dialled. */
+    List<String> all() {
         List<String> all = new ArrayList<>(given);
         Collections.rotate(all, -nextGiven);
         all.addAll(learned);
-        all.remove(avoided);
         return all;
+    }
+
+    List<String> allBut(String avoided) {
+        List<String> others = all();
+        others.remove(avoided);
+        return others;
     }
 
     /** Makes the address the next, if it is still known. */

@@ -308,17 +308,21 @@ public final class Connection {
         health.close();
     }
 
-    /** Closes likewise, but lets what was sent reach the gateway. The result completes when the link has ended too. */
-    public CompletableFuture<@Nullable Void> closeOnceRead(Problem why) {
-        Session last = session;
-        if (last == null || !last.isWelcomed()) {
-            close(why);
-            return CompletableFuture.completedFuture(null);
+    /** Closes likewise, but gets these words to some gateway. The result completes when the links have ended too. */
+    public CompletableFuture<@Nullable Void> closeSaying(List<ToGateway> lastWords, Problem why) {
+        Session last = isUp() ? session : null;
+        if (last != null) {
+            closeFormer();
+            forgetSession();
         }
-        closeFormer();
-        forgetSession();
         close(why);
-        return new Farewell(loop, last, tuning.tickMicros()).ended();
+        return new Farewell(
+                        loop,
+                        tuning.tickMicros(),
+                        lastWords,
+                        addresses().all(),
+                        (address, owner) -> dial(address, emptyHello(), tuning.deadTicks(), owner))
+                .begin(last);
     }
 
     /** Made on first use, because shuffling needs the loop's randomness and the constructor runs on another thread. */
