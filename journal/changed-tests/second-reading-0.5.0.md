@@ -74,3 +74,24 @@ This reader did not write them either. The verdicts are from reading.
 | `lost-group.test.ts`, the call that waits for a lost group | It is looser about time, as the test itself now gives the refusal just before it looks, so nothing there bounds the wait for a real one, but the old one was wrong to demand that calls overtake in a mere stall |
 | `edits.test.ts` and `old-programs.test.ts`, the copies of earlier reads | They are looser, as the seeded programs no longer duplicate a form, and the cases with a shape or a gained field have no expected failure of their own: the tests of the memory demanded an unsound guess, but the demand to catch such copies was not wrong, and is [still open](../bugs/a-typescript-copy-lacks-unknown-fields.md) |
 | `CsvTest.anEarlyEmptyRowAmongLikeEntriesLosesNone` | It is as strict about the entries but looser about options, and the old one was not wrong: its fix was undone, and the expected failure of [the open bug](../bugs/ordinary-tables-now-need-options.md) keeps that demand for one like table, not for these three |
+
+## Since 2a3c62fe
+
+The reader wrote none of these changes, and ran none of the tests. "Unrecorded" means that no other page of this folder gives a reason.
+
+| Test | Verdict |
+|---|---|
+| `EveryRequestInACrowdTest.onTheWire`, with `RawSession` | It is looser, and unrecorded. It gains WebSockets, but only 20 of its 40 callers still use TCP. An answer on either kind of link suffices, and a failed dial passes for a hang-up. Each kind needs its own crowd of 40 and its own assertion |
+| `FinalNoTest.aBoundIsStillABoundWhenItsNoIsRepeated` | It is as strict about the ledger's reason, but looser for a single lost vote. That case is now in `anAbortNamesItsKeyThoughItsFirstNoIsLost`, which checks neither the reason nor the number of runs |
+| `DeniedGuardTest.soDoesADenialWithoutTheObject…` | It is looser. Its assertions are the same, but it no longer shows that a guard's denials without a key end the call. A new test should demand that after four runs |
+| `write-table.test.ts` | It is slightly looser. A pair of writes over HTTP that drops a field and breaks a condition may end in either of two ways, as the expectation is taken from the answer. The stored bytes are compared as before |
+| `PastAudit` | It is stricter, as each moment now has one right ending. More moments count as ambiguous, by [the new rule](../bugs/a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) |
+| `past.test.ts`, `ExactMomentsTest.aLateStamp…` | They are as strict. Each demands a refusal in place of an answer that took in a much later stamp, and still demands one exact answer |
+| `over-http.test.ts`, `FullDisksTest` | They are stricter. An expected failure in each must now pass, with more assertions |
+| `ShareLoaderTest`, `KeyTypesTest`, `AnswerDuringAMoveTest`, `WholeHistoryTest`, `edits.test.ts`, `remote.test.ts` | They are stricter, and unrecorded. An expected failure in each must now pass with the same body. `thePastBeforeTheEndOfARestoreIsRefused` also keeps its case and gains one |
+| `KeptHistoryTest.aRemovalAfterARecovery…` | It is as strict, and the former holders now start late, as was meant |
+| `LeaseTest`, the three tests of a TypeScript client of 0.4.0 | They are as strict, and now use the kind of link that this client has |
+| `SavedFoldersTest` | It is as strict. Its checks, sets and time limit are unchanged in their new classes |
+| `BackupTest`, `HttpTest`, `routes.test.ts` | They are as strict, as only their setup changed |
+| `ClientStory`, `IdsBesideALostGroupTest`, `LargestRequests`, `tokens.test.ts` | They are as strict, and unrecorded. Only a hook with the old default, a modifier, a comment and an import changed |
+| `CsvTest`, the row with `24,512`, and `ImportExportTest.theDecimalMarkMakesNumbers…` | Both were added after that commit and then changed. They are as strict: each demands the same values, and that the option which it now needs is named |
