@@ -1,6 +1,6 @@
 # With several groups, nothing commits while half of the stores are away
 
-Reports: K34. Harm: broken promise. State: partly fixed.
+Reports: K34. Harm: broken promise. State: open.
 
 **Found by** the reviewer who gathered what the project knew.
 
@@ -21,15 +21,16 @@ It does not show that *neither* may go on. Any quorums that meet would do, so wi
 
 So it would not remove the outage. An odd number of stores has no tie.
 
-**Test.** `LostZoneTest.allGroupsGoOnInOrderWithoutAnyOneZone` failed before the fix below. `HalfOfTheStoresTest.aGroupThatHasLostNoReplicaCommits` is expected to fail.
+**Test.** `LostZoneTest.allGroupsGoOnInOrderWithoutTheLargeZone` and `HalfOfTheStoresTest.aGroupThatHasLostNoReplicaCommits` are expected to fail.
 
-**For users.** With several groups, nothing commits while half of the stores are away, even in a group that has kept its majority, unless they are one of three or more zones.
+**For users.** With several groups, nothing commits while half of the stores are away, even in a group that has kept its majority.
 
 **Review** of these arguments by another reader. That one half must stop holds, so the page cannot be closed. The reasons against breaking the tie hold only in part, and the case of four stores in three zones has a fix left to try.
 The set could leave out one store of the larger zone. It is then odd, survives as many lost stores as before, and also the loss of any zone. Majorities, the proof for a starting store and the formats stay as they are, so the second reason and most of the fourth do not apply.
 It has two costs. Beside a lost group, a starting store must hear both other members, as in any cluster of three. And the history's handover takes the set for all the active stores, so it would need a list of its own.
 
-**Fix.** From version 10, the set leaves out one store of a zone that has just half of them, if there are at least three zones and three replicas. Every majority of all the stores is still one of the set. The handover counts the store that is left out among those that may hold history.
-No rollback goes unnoticed through this. The witnesses do not go by the set, so a starting store still waits for half of all the other stores. We left other even clusters alone, as they would pay the cost below and gain only if the right half were lost.
+**An attempt, which was undone.** That was built: the set left out one store of a zone that had just half of them. The cluster then survived the loss of that zone, and a second reader found no way to a wrong answer.
+But it broke a promise that had held, that a lost group takes only its own shares while a majority of the stores is in reach. Let the set be {1, 2, 3}, with store 4 left out. Store 1 is down, and store 2 crashes and starts again. The group on 1, 2 and 3 is then lost, so store 2 must learn the time from the other stores.
+Stores 1 and 2 may have been the majority of a round, so it cannot, and the healthy group on 2, 3 and 4 commits nothing, though three of four stores run. `LostZoneTest.threeOfTheStoresServeTheGroupThatIsNotLost` failed with the attempt, and passes without it.
 
-**Cost.** Beside a lost group, a store that restarts has one store fewer from which to learn the time. If a member is down as well, commits can stop until that is back, where they once went on. A store that restarts while the large zone is away waits for its witnesses, and commits then stop too. A zone with more than half of the stores is still needed.
+**What is left to try.** All four stores could stay in the set, with the stores outside the large zone as the only quorum besides the majorities. Stores 1 and 2 are then no quorum. Each version of the set would have to name that half, which changes the directory's format, and the proof for a starting store would have to cover it. This was not built.

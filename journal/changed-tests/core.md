@@ -13,3 +13,5 @@
 | `PastAudit` | It demands the refusal of an ambiguous moment, which it had only allowed. Any fitting stamp can make it so, and not only the last | The same |
 
 `EncodedPartsTest` follows a renamed method. `RequestsInEveryStateTest` has four stores, and asks `status` on a connection of its own, which its tiny heap refused otherwise.
+
+`LostZoneTest.allGroupsGoOnInOrderWithoutAnyOneZone` is split in two with the same assertions. The case of the large zone is expected to fail, as [its fix was undone](../bugs/half-of-the-stores-stop-every-group.md).

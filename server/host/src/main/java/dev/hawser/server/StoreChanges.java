@@ -51,7 +51,10 @@ final class StoreChanges {
         if (leadsDirectory && layout.storeSet().isChanging()) {
             finishChange(layout.highestGroup());
         } else if (leadsDirectory) {
-            beginChange(directory);
+            beginChange(
+                    layout,
+                    directory.provenance().succession() != null
+                            && layout.storeSet().isFirst());
         }
     }
 
@@ -61,11 +64,8 @@ final class StoreChanges {
         }
     }
 
-    private void beginChange(Directory directory) {
-        Layout layout = directory.layout();
-        boolean isJustRecovered =
-                directory.provenance().succession() != null && layout.storeSet().isFirst();
-        List<Integer> next = directory.nextStores(control.paths().liveness()::isUp);
+    private void beginChange(Layout layout, boolean isJustRecovered) {
+        List<Integer> next = layout.nextStores(control.paths().liveness()::isUp);
         if (version != 0 && next.equals(layout.storeSet().members())) {
             return;
         }

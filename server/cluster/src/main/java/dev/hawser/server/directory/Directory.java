@@ -6,7 +6,6 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Versions;
 import java.util.List;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +30,6 @@ public record Directory(
     /** Returns a cluster's id as people are shown it. */
     public static String nameOf(long cluster) {
         return "%016x".formatted(cluster);
-    }
-
-    /** Returns the members that the set of stores should have next. Servers of earlier versions would put back a store that is left out. */
-    public List<Integer> nextStores(IntPredicate isUp) {
-        boolean avoidsTies = releases.version() >= StoreSet.FIRST_VERSION_WITHOUT_TIES;
-        return layout.nextStores(avoidsTies ? layout.storesWithoutATie(isUp) : layout.wantedStores(), isUp);
     }
 
     public long version() {

@@ -189,7 +189,7 @@ public record GroupEntry(
                 in.readBoolean());
     }
 
-    public static List<Integer> union(List<Integer> first, List<Integer> second) {
+    static List<Integer> union(List<Integer> first, List<Integer> second) {
         return Stream.concat(first.stream(), second.stream())
                 .distinct()
                 .sorted()

@@ -24,8 +24,6 @@ public record StoreSet(int version, List<Integer> members, List<Integer> next, i
     /** The set of a directory that does not name one. */
     public static final StoreSet UNNAMED = new StoreSet(0, List.of(), List.of(), 0, 0);
 
-    static final int FIRST_VERSION_WITHOUT_TIES = 10;
-
     /** Returns a cluster's first set. */
     public static StoreSet first(List<Integer> members) {
         return new StoreSet(1, members, members, 1, 0);

@@ -126,7 +126,7 @@ final class StatusDigest {
                 && replies.values().stream()
                         .noneMatch(reply -> reply.report().history().fetching())
                 && !stores.isChanging()
-                && stores.members().equals(directory.nextStores(up::contains))
+                && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
                 && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slow, misfits))

@@ -9,8 +9,10 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two groups have four stores in three zones. The stores 1 and 4 share a zone. */
 class LostZoneTest {
@@ -18,8 +20,20 @@ class LostZoneTest {
     private final SimulatedClient client = story.connect();
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2})
-    void allGroupsGoOnInOrderWithoutAnyOneZone(int zone) {
+    @ValueSource(ints = {0, 2})
+    void allGroupsGoOnInOrderWithoutASmallZone(int zone) {
+        assertAllGoOnInOrderWithout(zone);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/half-of-the-stores-stop-every-group.md",
+            withExceptions = AssertionError.class)
+    void allGroupsGoOnInOrderWithoutTheLargeZone() {
+        assertAllGoOnInOrderWithout(1);
+    }
+
+    private void assertAllGoOnInOrderWithout(int zone) {
         new Operator(story, client).awaitStatus(ClusterStatus::settled);
         story.cluster.jumpClock(story.leaderOf("share0").process(), Micros.ofSeconds(60));
         long before = commit("share0");
@@ -43,6 +57,23 @@ class LostZoneTest {
 
         assertThat(story.gateway().catalog().storeSet().members()).hasSize(3).doesNotContain(store);
         assertThat(commit("share1")).isLessThan(commit("share0"));
+    }
+
+    /** A group is lost while one of its stores is down and another has crashed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void threeOfTheStoresServeTheGroupThatIsNotLost(int down) {
+        new Operator(story, client).awaitStatus(ClusterStatus::settled);
+        String share = down == 1 ? "share1" : "share0";
+        long before = commit(share);
+        story.cluster.server(down).cutPower();
+        story.passMillis(3_000);
+
+        story.cluster.server(2).cutPower();
+        story.cluster.server(2).start();
+        story.passMillis(10_000);
+
+        assertThat(commit(share)).isGreaterThan(before);
     }
 
     private long commit(String share) {

@@ -1,7 +1,6 @@
 package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.ServerEntry;
@@ -134,14 +133,13 @@ public final class Handover {
     }
 
     /**
-     * The directory forgets who held a retired group, but they are all in the set of stores until the merge has ended, or were left out of it
-     * to avoid a tie. So a majority of them has been heard if few enough of those are silent.
+     * The directory forgets who held a retired group, but they are all in the set of stores until the merge has ended. So a majority of them
+     * has been heard if few enough of that set are silent.
      */
     private boolean mayBeOnSilentStores(int group, Layout layout) {
         Map<Integer, Holdings> answers = poll.currentSince(sinceMicros);
-        List<Integer> holders = GroupEntry.union(layout.storeSet().members(), layout.wantedStores());
         List<Integer> silent = layout.members().stream()
-                .filter(store -> holders.contains(store.id()) && !answers.containsKey(store.id()))
+                .filter(store -> layout.storeSet().members().contains(store.id()) && !answers.containsKey(store.id()))
                 .filter(store -> isAwaited(store, layout))
                 .map(ServerEntry::id)
                 .toList();
