@@ -121,7 +121,7 @@ public final class Server {
 
     private volatile @Nullable String logFailure;
     private volatile boolean ready;
-    private volatile String timeProblem = "";
+    private volatile boolean lacksTime;
     private boolean hasFetchedHistory;
     private int ticksWithoutHistory;
 
@@ -308,7 +308,7 @@ public final class Server {
      * next server can be restarted. Any thread may ask.
      */
     public boolean isReady() {
-        return ready && !shutdown.hasBegun();
+        return ready && !shutdown.hasBegun() && timeProblem().isEmpty();
     }
 
     /** Tells whether clients should be sent here: it is ready, or serves what it can while some group is lost or one of its paths is cut. Any thread may ask. */
@@ -318,7 +318,7 @@ public final class Server {
 
     /** Its replicas may fall behind their leaders then, but its gateway reaches those by way of a third server. */
     private boolean goesRoundACut() {
-        return !shutdown.hasBegun() && timeProblem.isEmpty() && paths.hasAnyWayRound();
+        return !shutdown.hasBegun() && timeProblem().isEmpty() && paths.hasAnyWayRound();
     }
 
     /** Returns how many data groups seem from here to have no leader. Any thread may ask. */
@@ -330,7 +330,10 @@ public final class Server {
 
     /** Returns why the server is not ready, if that is for want of other stores, or else the empty string. Any thread may ask. */
     public String timeProblem() {
-        return timeProblem;
+        if (lacksTime) {
+            return "this store has yet to learn the time, from all groups or from enough of the other stores";
+        }
+        return gateway != null && gateway.lacksMajority() ? TimeRounds.NO_MAJORITY.text() : "";
     }
 
     /** Gathers a report from the server's loops, and completes on one of them. Any thread may call it. */
@@ -415,12 +418,12 @@ public final class Server {
         heapWatch.tick(
                 gateway == null ? 0 : gateway.dataBytes(),
                 directory != null && directory.provenance().phase() == Provenance.Phase.RESTORING);
-        timeProblem = findTimeProblem();
+        lacksTime = timekeeper.isMissed();
         boolean serves = control.copy().fork() == null
                 && isDiskWorking()
                 && directory != null
                 && membership.isMember()
-                && timeProblem.isEmpty()
+                && timeProblem().isEmpty()
                 && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
                 && (gateway == null || gateway.isReady());
         // Its disk may be new, and the next server's may go once this one is ready. A later hole is no reason to turn
@@ -429,13 +432,6 @@ public final class Server {
                 || ++ticksWithoutHistory > HISTORY_PATIENCE_TICKS
                 || (serves && (history == null || history.hasAllThatOthersHave()));
         ready = serves && hasFetchedHistory;
-    }
-
-    private String findTimeProblem() {
-        if (timekeeper.isMissed()) {
-            return "this store has yet to learn the time, from all groups or from enough of the other stores";
-        }
-        return gateway != null && gateway.lacksMajority() ? TimeRounds.NO_MAJORITY.text() : "";
     }
 
     private void onDirectoryLost(int gateway) {

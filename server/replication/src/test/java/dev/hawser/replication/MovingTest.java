@@ -276,6 +276,22 @@ class MovingTest {
     }
 
     @Test
+    void aLeaderHasAppliedWhatItsStatusSaysAlsoInsideALongCommand() {
+        cluster.commit(1);
+        Node leader = cluster.node(1);
+        long before = leader.status().appliedIndex();
+
+        leader.propose(0, 50 * 4_300);
+        cluster.await("the first parts", () -> leader.status().appliedIndex() > before);
+
+        ReplicaStatus status = leader.status();
+        assertThat(leader.replica().hasApplied(new Position(status.term(), status.appliedIndex())))
+                .isTrue();
+        assertThat(leader.replica().hasApplied(new Position(status.term(), status.appliedIndex() + 1)))
+                .isFalse();
+    }
+
+    @Test
     void twoDeadServersOfFiveAreReplaced() {
         var five = new Cluster(1, 7, 5, 1, ReplicationSettings.tiny()).start();
         five.node(4).crash();

@@ -54,6 +54,11 @@ final class LogPlayer {
         return applied.last().index();
     }
 
+    /** Describes the log through {@link #index}, which may lie within a command. */
+    CheckpointHeader applied() {
+        return applied;
+    }
+
     Members members() {
         return applied.members();
     }
