@@ -152,7 +152,8 @@ export class Extracts {
   }
 
   /** Tells whether none of the answers is stale. It rejects only in an outage. */
-  async fetch(needs: readonly Need[], timeoutMs: number): Promise<boolean> {
+  async fetch(lacked: readonly Need[], timeoutMs: number): Promise<boolean> {
+    const needs = lacked.flatMap((need) => (this.#gapAt(need) ? this.#allGapsWith(need) : need));
     const expected = needs.map(labelOfNeed).filter((label) => this.#likely.delete(label) || this.#early.has(label));
     if (expected.length > 0) this.#askEarly(timeoutMs);
     const answers = await Promise.all(
@@ -172,6 +173,39 @@ export class Extracts {
     for (const [need] of former ? former.#answered : [])
       if (need.selection.limit === 1 && need.selection !== NOTHING) this.#likely.set(labelOfNeed(need), need);
     return this;
+  }
+
+  /**
+   * A page that has grown ends earlier when it is renewed, which leaves a gap before the next. Only the gaps are asked for, and all at once,
+   * as whole pages or later answers would be stale again.
+   */
+  #allGapsWith(need: Need): Need[] {
+    const { share } = need;
+    const unfinished = this.#pagesLike(need).flatMap((page) => {
+      const missing = this.of(share).copy.missingOf(page);
+      return missing ? { share, selection: { ...page, ...missing } } : [];
+    });
+    const gaps = [need, ...unfinished].flatMap((rest) => this.#gapAt(rest) ?? []);
+    return [...new Map(gaps.map((gap) => [labelOfNeed(gap), gap])).values()];
+  }
+
+  /** Returns the need up to the next page that goes on with it, if there is one. */
+  #gapAt(need: Need): Need | undefined {
+    let gap = need.selection;
+    for (const { from, to } of this.#pagesLike(need)) {
+      if (!gap.backwards && gap.from < from && from < gap.to && gap.to <= to) gap = { ...gap, to: from };
+      if (gap.backwards && from <= gap.from && gap.from < to && to < gap.to) gap = { ...gap, from: to };
+    }
+    return gap === need.selection ? undefined : { ...need, selection: gap };
+  }
+
+  /** If the need has no limit, returns the others without one that have been answered for its share, in its direction. */
+  #pagesLike({ share, selection: { limit, backwards } }: Need): Selection[] {
+    if (limit !== Infinity) return [];
+    return this.#answered
+      .filter(([{ selection }]) => selection.limit === limit && selection.backwards === backwards)
+      .filter(([page]) => page.share.name === share.name && page.share.generation === share.generation)
+      .map(([page]) => page.selection);
   }
 
   #askEarly(timeoutMs: number): void {

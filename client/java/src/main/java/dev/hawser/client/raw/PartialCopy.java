@@ -69,8 +69,7 @@ public final class PartialCopy {
     }
 
     /** Returns the selection's range from the first key that has not been fetched, or null if all have. */
-    @Nullable
-    KeyRange missingOf(Selection selection) {
+    public @Nullable KeyRange missingOf(Selection selection) {
         return fetched.restOf(selection);
     }
 }

@@ -15,10 +15,12 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,8 +129,9 @@ public final class Extracts {
             return Result.AWAITED;
         }
         if (!setbacks.containsKey(share)) {
-            send(share, selection);
-            if (!fetcher.awaitBriefly(requests.get(takenCount).answer)) {
+            List<Selection> gaps = gapAt(share, selection) == null ? List.of(selection) : allGapsIn(share, selection);
+            gaps.forEach(gap -> send(share, gap));
+            if (!fetcher.awaitBriefly(answered())) {
                 return Result.AWAITED;
             }
             takeAnswers();
@@ -202,6 +205,48 @@ public final class Extracts {
             }
         }
         return next;
+    }
+
+    /**
+     * A page that has grown ends earlier when it is renewed, which leaves a gap before the next. Only the gaps are asked for, and all at once,
+     * as whole pages or later answers would be stale again.
+     */
+    private List<Selection> allGapsIn(ShareIdentity share, Selection needed) {
+        Stream<Selection> unfinished = requests.stream()
+                .filter(page -> page.share.equals(share) && isWhole(page.selection))
+                .map(page -> copyOf(share).missingOf(page.selection))
+                .filter(Objects::nonNull)
+                .map(Selection::of);
+        return Stream.concat(Stream.of(needed), unfinished)
+                .map(rest -> gapAt(share, rest))
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns the selection up to the next page that goes on with it, or null if there is none. */
+    private @Nullable Selection gapAt(ShareIdentity share, Selection selection) {
+        if (!isWhole(selection)) {
+            return null;
+        }
+        KeyRange gap = selection.range();
+        for (Request page : requests) {
+            KeyRange rest = page.selection.range();
+            if (page.share.equals(share)
+                    && isWhole(page.selection)
+                    && gap.from().compareTo(rest.from()) < 0
+                    && gap.contains(rest.from())
+                    && gap.to().compareTo(rest.to()) <= 0) {
+                gap = new KeyRange(gap.from(), rest.from());
+            }
+        }
+        return gap.equals(selection.range()) ? null : Selection.of(gap);
+    }
+
+    private static boolean isWhole(Selection selection) {
+        return selection.limit() == Integer.MAX_VALUE
+                && !selection.backwards()
+                && selection.keys().isEmpty();
     }
 
     private void send(ShareIdentity share, Selection selection) {
