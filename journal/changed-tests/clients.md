@@ -10,3 +10,7 @@
 - `FinalNoTest.aBoundIsStillABoundWhenItsNoIsRepeated` lost one vote and expected one run. A call now [runs again to learn the key](../bugs/a-repeated-no-names-no-key.md), so the test loses the first vote of each attempt and expects three runs. Its outcome is still a no from the ledger, and must have the same reason.
 - In `routes.test.ts`, the listener's `areAllSharesCurrent` is now named `canHandOver`. No assertion changed.
 - The second denial of `DeniedGuardTest.soDoesADenialWithoutTheObjectAndThenTheLeadersWordIsFinal` now names its key, as a leader's first answer does. It still lacks the object, and must end the call after two runs.
+
+## Glimpses for one snapshot
+
+- Two tests of samples in `glimpses.test.ts` now give `Glimpses` the time of a snapshot, [which it needs](../bugs/a-typescript-rerun-trusts-a-stale-glimpse.md). No assertion changed.

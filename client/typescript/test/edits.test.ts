@@ -15,6 +15,7 @@ import {
   type Transaction,
   Uuid,
 } from '../src/index.js';
+import { Glimpses } from '../src/remote/glimpses.js';
 import { Delivery } from '../src/transaction/delivery.js';
 import { useCluster } from './support/cluster.js';
 import { LocalShare } from './support/local-share.js';
@@ -150,6 +151,64 @@ test.for(['open', 'range', 'remote'])('so does an append, if a decimal has just 
   await old.transact((tx) => shaped.append(tx, { loads: [{ kg: 0.25 }] }));
 
   expect((await other.transact((tx) => jobs.values(tx)))[1]).toEqual({ loads: [{ kg: new Decimal('0.25') }] });
+});
+
+// journal/bugs/a-typescript-rerun-trusts-a-stale-glimpse.md
+describe('a run on a later snapshot does not trust an earlier glimpse', () => {
+  const [number, decimal] = [{ kg: 0.25 }, { kg: new Decimal('0.25') }];
+
+  /** The newer program commits right after the old one's first glimpse, and the old one's view shows that before it goes on. */
+  async function overtakeGlimpse(name: string, way: string, before: object, newer: object) {
+    const [old, other] = [await cluster.connect(), await cluster.connect()];
+    const boxes: Boxes = (await other.create(name)).map('boxes');
+    const desk = (await other.create(`${name}/desk`)).map('notes');
+    await other.transact((tx) => boxes.put(tx, 'a', before));
+    await old.open(`${name}/desk`);
+    const ranges = [{ collection: 'boxes', from: 'w' }];
+    const share = await (way === 'remote' ? old.remote(name) : old.open(name, { ranges }));
+    const { fetch } = Glimpses.prototype;
+    const spy = vi.spyOn(Glimpses.prototype, 'fetch').mockImplementationOnce(async function (this: Glimpses, ...all) {
+      await fetch.apply(this, all);
+      await other.transact((tx) => (boxes.overwrite(tx, 'a', newer), desk.put(tx, 'news', true)));
+      await expect.poll(() => desk.get(old.snapshot(), 'news'), { timeout: 10_000 }).toBe(true);
+    });
+    onTestFinished(() => spy.mockRestore());
+    const stored = async (key: string) => other.fetch((read) => remote.get(read, key));
+    const remote = (await other.remote(name)).map('boxes');
+    return { old, desk, boxes: share.map('boxes') as Boxes, stored };
+  }
+
+  test.for<[string, string, string, Edit]>([
+    ['update', 'remote', 'a', (tx, boxes) => shaped(boxes).update(tx, 'a', { set: number })],
+    ['new-key', 'remote', 'x', (tx, boxes) => shaped(boxes).put(tx, 'x', number)],
+    ['new-key', 'range', 'x', (tx, boxes) => shaped(boxes).put(tx, 'x', number)],
+  ])('after a loss on another key: %s, %s', async ([name, way, key, edit]) => {
+    const newer = { kg: new Decimal('1.50') };
+    const { old, desk, boxes, stored } = await overtakeGlimpse(`rerun-${name}-${way}`, way, { kg: 1.5 }, newer);
+
+    await old.transact((tx) => (desk.get(tx, 'news'), edit(tx, boxes)));
+
+    expect(await stored(key)).toEqual(decimal);
+  });
+
+  test('so a put without a shape is refused', async () => {
+    const newer = { kg: new Decimal('1.50') };
+    const { old, desk, boxes, stored } = await overtakeGlimpse('rerun-put', 'remote', { kg: 1.5 }, newer);
+
+    const put = old.transact((tx) => (desk.get(tx, 'news'), boxes.put(tx, 'a', number)));
+
+    await expect(put).rejects.toThrow(MappingError);
+    expect(await stored('a')).toEqual(newer);
+  });
+
+  test('if the glimpse itself has made it run again', async () => {
+    const [kg, net] = [new Decimal('1.50'), new Decimal('1.50')];
+    const { old, boxes, stored } = await overtakeGlimpse('rerun-glimpsed', 'range', { kg: 1.5, net }, { kg, net });
+
+    await old.transact((tx) => boxes.withShape({ kg: 'number', net: 'number' }).put(tx, 'x', { ...number, net: 0.5 }));
+
+    expect(await stored('x')).toEqual({ ...decimal, net: new Decimal('0.5') });
+  });
 });
 
 test('a first entry that is rewritten with the types that it had is no conflict', async () => {

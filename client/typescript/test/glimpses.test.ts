@@ -57,6 +57,16 @@ test.each([1, 5, 29])('each of many blind puts sees what it replaces, if their k
   await expect(call).rejects.toThrow(MappingError);
 });
 
+test('a glimpse waits until its group has reached the snapshot', async () => {
+  const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
+  const need = { share: new ShareIdentity('yard', 0, true), selection };
+  const fetch = vi.fn(async () => ({ range: selection, objects: new Uint8Array() }));
+
+  await new Glimpses(42).fetch({ fetch } as unknown as Fetcher, [need], Infinity);
+
+  expect(fetch.mock.calls).toEqual([[need, 42, true, Infinity]]);
+});
+
 test('a sample is taken from behind a key in doubt', async () => {
   const [doubtful, next] = [putSlot('A', 'red'), putSlot('B', 'blue')];
   const objects = new Writer();
@@ -66,7 +76,7 @@ test('a sample is taken from behind a key in doubt', async () => {
       ? { range: { ...selection, to: doubtful.key }, objects: new Uint8Array() }
       : { range: selection, objects: objects.finish() };
   const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
-  const [glimpses, need] = [new Glimpses(), { share: new ShareIdentity('yard', 0, true), selection }];
+  const [glimpses, need] = [new Glimpses(0), { share: new ShareIdentity('yard', 0, true), selection }];
 
   await glimpses.fetch({ fetch } as unknown as Fetcher, [need], Infinity);
 
@@ -81,7 +91,7 @@ test('or from before the doubt, if the map has no other key', async () => {
     objects: selection.from === doubtful.key && !latest ? objects.finish() : new Uint8Array(),
   });
   const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
-  const [glimpses, need] = [new Glimpses(), { share: new ShareIdentity('yard', 0, true), selection }];
+  const [glimpses, need] = [new Glimpses(0), { share: new ShareIdentity('yard', 0, true), selection }];
 
   await glimpses.fetch({ fetch } as unknown as Fetcher, [need], Infinity);
 

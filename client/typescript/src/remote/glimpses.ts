@@ -25,12 +25,15 @@ const labelOf = ({ share, selection }: Need): string =>
   JSON.stringify([share.name, share.generation, selection.from, selection.to]);
 
 /**
- * The objects that one call has fetched only to see how they are stored, as it would have looked into the copy of an open share. A glimpse
- * is of any time, and is no read. So a write that needs one stays blind, and does not lose on a busy object.
+ * The objects that a call has fetched only to see how they are stored, as it would have looked into the copy of an open share. A glimpse
+ * is no read. So a write that needs one stays blind, and does not lose on a busy object.
+ *
+ * They serve one snapshot, and none is older than that, because the leader watches only over what is written after the snapshot.
  */
 export class Glimpses {
   readonly #found = new Map<string, Entry[]>();
-  readonly #samples: string[] = [];
+
+  constructor(private readonly snapshotTime: number) {}
 
   get isEmpty(): boolean {
     return this.#found.size === 0;
@@ -41,19 +44,13 @@ export class Glimpses {
     return this.#found.get(labelOf(need));
   }
 
-  /** A leader may have denied the call because one of them is out of date. */
-  forgetSamples(): void {
-    for (const label of this.#samples.splice(0)) this.#found.delete(label);
-  }
-
   /**
    * One fetch names a batch of keys, and those that its answer has not reached are split into smaller batches. A cluster of 0.4.0 is asked
    * for the range of each batch instead.
    */
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
-    const look: Look = (need, latest = true) => lookAt(fetcher, need, latest, untilMs);
+    const look: Look = (need, latest = true) => lookAt(fetcher, need, latest ? this.snapshotTime : 0, latest, untilMs);
     const { mayNameKeys } = fetcher;
-    for (const need of needs) if (isSample(need)) this.#samples.push(labelOf(need));
     const batchesOf = (sorted: Need[], reach: number) => split(sorted, mayNameKeys ? reach : 1);
     const unsent = [
       ...needs.filter(isSample).map((need) => [need]),
@@ -90,9 +87,9 @@ export class Glimpses {
   }
 }
 
-async function lookAt(fetcher: Fetcher, need: Need, latest: boolean, untilMs: number): ReturnType<Look> {
+async function lookAt(fetcher: Fetcher, need: Need, time: number, latest: boolean, untilMs: number): ReturnType<Look> {
   try {
-    const { objects, range } = await fetcher.fetch(need, 0, latest, untilMs - performance.now());
+    const { objects, range } = await fetcher.fetch(need, time, latest, untilMs - performance.now());
     return { entries: new Reader(objects).all(readChange).filter((change) => change.kind === 'put'), end: range.to };
   } catch (failure) {
     if (isOutage(failure)) throw failure;

@@ -38,7 +38,7 @@ export class TrackedReads implements ReadContext {
   readonly #notOpen = new Set<string>();
 
   constructor(
-    protected snapshot: Snapshot,
+    public snapshot: Snapshot,
     protected readonly otherForms?: OtherForms,
   ) {}
 

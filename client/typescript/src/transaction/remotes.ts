@@ -17,26 +17,24 @@ export class Remotes {
   /** The keys of its conflicts. A blind put is denied as one if the object has fields that the writer does not know. */
   #suspects: Set<Key> | undefined;
 
-  /** What a run that lacked something starts again with, once that has been fetched. */
-  #suspended: { snapshot: Snapshot; extracts: Extracts } | undefined;
+  /** The snapshot with which a run that lacked something starts again, once that has been fetched. */
+  #suspendedOn: Snapshot | undefined;
+  /** What has been fetched for the last run's snapshot. */
+  #extracts: Extracts | undefined;
+  #glimpses = new Glimpses(0);
 
   #last: Extracts | undefined;
-  readonly #glimpses = new Glimpses();
   #timeDenials = 0;
 
   constructor(private readonly fetcher: Fetcher) {}
 
   newDraft(latest: Snapshot, id: TransactionId, run: number, otherForms: OtherForms): Draft {
-    if (!this.hasFetched) this.#suspended = undefined;
-    this.hasFetched = false;
-    const extracts = (snapshot: Snapshot) => {
-      this.#suspended ??= {
-        snapshot,
-        extracts: new Extracts(this.fetcher, snapshot.time, false).expectReadsOf(this.#last),
-      };
-      return (this.#last = this.#suspended.extracts);
-    };
-    return new Draft(this.#suspended?.snapshot ?? latest, id, run, otherForms, {
+    const continued = this.hasFetched ? this.#suspendedOn : undefined;
+    [this.hasFetched, this.#suspendedOn] = [false, undefined];
+    if (!continued) [this.#extracts, this.#glimpses] = [undefined, new Glimpses(latest.time)];
+    const extracts = ({ time }: Snapshot) =>
+      (this.#last = this.#extracts ??= new Extracts(this.fetcher, time, false).expectReadsOf(this.#last));
+    return new Draft(continued ?? latest, id, run, otherForms, {
       extracts,
       suspects: this.#suspects,
       glimpses: this.#glimpses,
@@ -44,14 +42,16 @@ export class Remotes {
   }
 
   /** Fetches what the run has lacked. */
-  async fetchFor({ remoteWriters }: Draft, deadlineMs: number): Promise<void> {
+  async fetchFor({ remoteWriters, snapshot }: Draft, deadlineMs: number): Promise<void> {
     const needs = remoteWriters.flatMap(({ need }) => need ?? []);
-    await this.#suspended!.extracts.fetch(needs, deadlineMs);
+    this.#suspendedOn = snapshot;
+    await this.#extracts!.fetch(needs, deadlineMs);
     this.hasFetched = true;
   }
 
   /** Fetches the objects that the run's blind writes have not seen. */
-  async glimpseFor({ edits }: Draft, untilMs: number): Promise<void> {
+  async glimpseFor({ edits, snapshot }: Draft, untilMs: number): Promise<void> {
+    this.#suspendedOn = snapshot;
     await this.#glimpses.fetch(this.fetcher, edits.unseen, untilMs);
     this.hasFetched = true;
   }
@@ -59,10 +59,7 @@ export class Remotes {
   /** Learns from a denial, and tells whether fetching afresh may cure it. */
   onDenied(draft: Draft, { share, key, reason }: Denial): boolean {
     if (!draft.remoteWriters.some(({ base }) => share === 0 || share === base.id)) return false;
-    if (reason === 'conflict') {
-      (this.#suspects ??= new Set()).add(key);
-      this.#glimpses.forgetSamples();
-    }
+    if (reason === 'conflict') (this.#suspects ??= new Set()).add(key);
     // No view waits for the group of a remote share, so only a fetch makes sure that it has reached the snapshot.
     const isBehind = reason === 'impossibleTime' && this.#timeDenials++ < MAX_TIME_DENIALS;
     return (isBehind || reason === 'moved' || reason === 'shareDeleted') && this.forgetSharesOf(draft);

@@ -21,6 +21,8 @@ export class Turn {
   rank = 0n;
   state: 'none' | 'due' | 'asked' | 'held' = 'none';
   wasEverGranted = false;
+  /** Whether its runs take a round trip for their glimpses before they can be sent. */
+  includesGlimpses = false;
 
   /** A rerun may use other keys than the last run, and must not lose on those that it has lost on before. */
   #lostOn: Claim[] = [];
@@ -208,7 +210,7 @@ export class Turn {
 
   #measure(runMs: number): void {
     this.#bodyMs = Math.max(this.longMs, 2 * runMs);
-    this.#wayMs = TUNING.spareLeaseMs + 2 * this.calls.connection.probes.roundTripMs;
+    this.#wayMs = TUNING.spareLeaseMs + (this.includesGlimpses ? 3 : 2) * this.calls.connection.probes.roundTripMs;
   }
 
   #send(): void {
