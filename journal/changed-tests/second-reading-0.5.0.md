@@ -95,3 +95,6 @@ The reader wrote none of these changes, and ran none of the tests. "Unrecorded" 
 | `BackupTest`, `HttpTest`, `routes.test.ts` | They are as strict, as only their setup changed |
 | `ClientStory`, `IdsBesideALostGroupTest`, `LargestRequests`, `tokens.test.ts` | They are as strict, and unrecorded. Only a hook with the old default, a modifier, a comment and an import changed |
 | `CsvTest`, the row with `24,512`, and `ImportExportTest.theDecimalMarkMakesNumbers…` | Both were added after that commit and then changed. They are as strict: each demands the same values, and that the option which it now needs is named |
+| `LostZoneTest` | It is looser. Its assertions are the same, but the loss of the large zone is now expected to fail, as [its fix was undone](../bugs/half-of-the-stores-stop-every-group.md) |
+| `readSent` in `scripted-cluster.ts` | It is looser, and unrecorded. It demanded that no attempt has a guard, and now accepts guards of the kind `follows` in every test |
+| `glimpses.test.ts` | It is as strict, as two tests only supply a new argument |
