@@ -13,6 +13,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
 | [A constructor that rebuilds a nested record strips its unknown fields](a-constructor-changes-a-nested-identity.md) | none | lost data | fixed |
 | [A consumer skips new commits after all volumes were rolled back](a-consumer-skips-commits-after-a-rollback.md) | a review | lost data | fixed |
+| [A continuous backup acknowledges commits that it has not synced](a-continuous-backup-acknowledges-before-it-syncs.md) | none | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [A doubt on a map's only entry turned off TypeScript's check of types](a-doubt-turns-off-typescripts-check-of-types.md) | a tester | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
@@ -72,6 +73,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A timeout on an asynchronous stage fired though the transaction had committed](a-timeout-on-an-async-stage-drops-a-commit.md) | a tester | lost data | fixed |
 | [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | partly fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
+| [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
 | [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
 | [A blind write to an unopened share lost the digits that a float lacks](a-write-to-an-unopened-share-loses-digits.md) | a tester | lost data | fixed |
@@ -93,6 +95,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
 | [A record that is removed unread loses a field that it has just gained](an-unread-original-gains-a-field.md) | none | lost data | fixed |
 | [A computed update that changed nothing dropped a decimal's scale](an-update-that-changes-nothing-drops-a-scale.md) | a tester | lost data | fixed |
+| [An upgraded continuous backup gives up the history that was kept for it](an-upgraded-backup-gives-up-its-unread-history.md) | an-upgraded-backup-gives-up-its-unread-history | lost data | fixed |
 | [`hawser changes` skips what it wrote into a pipe whose reader died](changes-skips-what-a-pipe-took.md) | K14 | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
 | [A deposed leader ends a move, and a server that still votes is removed](deposed-leader-ends-a-move.md) | H3 | lost data | fixed |
@@ -129,15 +132,20 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The end of a lease deletes another writer's value](the-end-of-a-lease-deletes-anothers-value.md) | K16 | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
+| [TypeScript drops the entry of a nested map whose key is a negative zero](typescript-drops-a-map-entry-under-negative-zero.md) | none | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
 | [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
+| [A backup has the indexes of a later moment](a-backup-has-the-indexes-of-a-later-moment.md) | none | wrong answer | fixed |
 | [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | partly fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
 | [A body read half of its own update](a-body-reads-half-of-its-own-update.md) | a tester | wrong answer | fixed |
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
+| [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
+| [A table gives one map the types of another](a-csv-gives-one-map-the-types-of-another.md) | none | wrong answer | fixed |
+| [A table's key columns ignore the types of the map](a-csv-key-column-ignores-the-maps-types.md) | none | wrong answer | fixed |
 | [A console that is cut off shows unavailable areas as empty](a-cut-off-console-shows-empty-areas.md) | none | wrong answer | fixed |
 | [A dropped unique index goes on aborting commits while another waits to be built](a-dropped-unique-index-still-aborts-commits.md) | none | wrong answer | fixed |
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
@@ -163,6 +171,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A Java local index on a `byte[]` found nothing](a-local-index-on-bytes-finds-nothing.md) | a tester | wrong answer | fixed |
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
 | [After a recovery with a loss, the feed skips a deleted share's commits](a-lossy-recovery-hides-a-deleted-shares-commits.md) | a-lossy-recovery-hides-a-deleted-shares-commits | wrong answer | fixed |
+| [After a recovery that loses a move, a unique index lets duplicates in](a-lossy-recovery-splits-a-unique-index.md) | none | wrong answer | fixed |
 | [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
 | [During a merge, a consumer is told of a loss that did not happen](a-merge-tells-a-consumer-of-a-loss.md) | none | wrong answer | fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
@@ -178,6 +187,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
+| [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | partly fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
@@ -241,6 +251,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
+| [A decimal mark turns a map's text into numbers](decimal-mark-turns-a-maps-text-into-numbers.md) | none | wrong answer | fixed |
 | [`find` answers from a dropped index, so it misses entries and a duplicate commits](find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
 | [`find` missed an entry whose indexed field has a sealed type](find-misses-a-value-of-a-sealed-type.md) | 51 | wrong answer | fixed |
 | [A force strikes a healthy group if one path is broken](force-strikes-a-led-group.md) | B4 | wrong answer | fixed |
@@ -413,6 +424,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
+| [Nothing holds the history back while a continuous backup copies the cluster](a-continuous-backup-has-no-consumer-while-it-copies.md) | none | broken promise | fixed |
+| [A continuous backup waits for the directory at each new log](a-continuous-backup-needs-the-directory-for-each-log.md) | none | broken promise | fixed |
 | [`backup --follow` waits in silence on a cluster without history](a-continuous-backup-waits-for-a-history-that-is-off.md) | none | broken promise | fixed |
 | [Restores and imports leave out leased entries](a-copy-lacks-leased-entries.md) | none | broken promise | fixed |
 | [Many large HTTP commits at once are cut off without an answer](a-crowd-of-http-uploads-is-cut-off.md) | none | broken promise | fixed |
@@ -429,20 +442,24 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A full cluster cannot use the empty stores that it is given](a-full-cluster-cannot-use-empty-stores.md) | none | broken promise | fixed |
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [After a rolling restart of a full cluster, every `find` fails](a-full-cluster-loses-find-at-a-restart.md) | none | broken promise | fixed |
+| [A gateway says that it is ready while it refuses commits for lack of stores](a-gateway-is-ready-while-it-refuses-commits.md) | the simulation | broken promise | fixed |
 | [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
+| [A list that gets appends could still not be read over HTTP](a-growing-list-still-cannot-be-read.md) | a tester | broken promise | fixed |
 | [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [A page's later write overtook its put](a-later-typescript-write-overtakes-a-put.md) | a tester | broken promise | fixed |
+| [A healthy leader stops its replica when a move ends inside a long command](a-leader-stops-when-a-move-ends-inside-a-command.md) | the simulation | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A live query that had met the wrong type of key did not run again](a-live-query-stops-after-a-wrong-key-type.md) | a tester | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
 | [While one group is down, outcomes fill the heaps and the healthy groups refuse writes](a-long-outage-fills-the-heaps.md) | none | broken promise | fixed |
 | [A round of a hot object's queue outlasts the deadline](a-long-round-outlasts-the-deadline.md) | K20 | broken promise | open |
 | [A long transaction on an unavailable share gives a false reason](a-long-transaction-on-a-lost-share.md) | T15 | broken promise | fixed |
+| [A lookup within each group's limit is refused](a-lookup-within-each-groups-limit-is-refused.md) | none | broken promise | open |
 | [A recovery with a loss ends the continuous backup](a-lossy-recovery-ends-the-continuous-backup.md) | none | broken promise | fixed |
 | [A process whose open shares are all lost cannot use healthy ones that are not open](a-lost-group-stops-work-on-unopened-shares.md) | none | broken promise | fixed |
 | [A merge stops a continuous backup for five seconds](a-merge-stops-the-continuous-backup-for-five-seconds.md) | none | broken promise | fixed |
@@ -483,6 +500,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
+| [A split of the servers ends the lease of a holder that reaches every gateway](a-split-of-the-servers-ends-a-live-holders-lease.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
@@ -519,6 +537,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
 | [Closing a busy connection leaves its leases](closing-a-busy-connection-leaves-its-leases.md) | a tester | broken promise | fixed |
+| [Closing a connection during a reconnect left its leases](closing-in-a-reconnect-leaves-leases.md) | a tester | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
@@ -527,7 +546,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With several groups, `find` fails while the directory is down](find-needs-the-directory.md) | none | broken promise | fixed |
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
-| [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | partly fixed |
+| [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | open |
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
@@ -569,7 +588,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
-| [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | no bug |
+| [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
 | [The console's map jumps during a drag](the-map-jumps-during-a-drag.md) | none | broken promise | fixed |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
 | [The window for large commits refuses a light load between distant servers](the-window-for-large-commits-refuses-a-light-load.md) | none | broken promise | fixed |
@@ -578,6 +597,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [Two continuous backups with the same path share one consumer](two-backups-with-one-path-share-a-consumer.md) | two-backups-with-one-path-share-a-consumer | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
+| [After a failover, typed text ended as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | partly fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | open |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
