@@ -327,6 +327,29 @@ class LeaseTest {
         assertThat(holder.commit(holder.lease::isHeld)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4_000, 8_000})
+    void theFirstLeaseOfAShareEndsInTimeThoughItsHolderDiesAtOnce(int idleMillis) {
+        var story = new Scenario(3, 3, 1);
+        story.passMillis(15_000 + idleMillis);
+        var rival = new Controller(story);
+        var holder = new Controller(story);
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
+        var acquiring = holder.client.hawser().transactAsync(tx -> holder.lease.tryAcquire(tx, "mine"));
+        story.passMillis(150);
+        mend.run();
+        // Only the holder's first word arrives, and that before its commit.
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.KeepLease);
+        assertThat(story.await(acquiring)).isInstanceOf(Outcome.Committed.class);
+
+        holder.client.process().kill();
+        story.passMillis(2_500);
+        assertThat(rival.isTaken()).isTrue();
+        story.passMillis(2_000);
+
+        assertThat(rival.isTaken()).isFalse();
+    }
+
     private static Outcome<?> writeOverALongLeaseAfterAReconnect(boolean isTypeScript) {
         var story = new Scenario(3, 3, 1);
         var holder = new Controller(story, Duration.ofHours(1), story.connect());

@@ -21,8 +21,7 @@ class WaitingOnARemoteShareTest {
 
     @CartesianTest
     void itIsNotToldThatNothingChanged(
-            @CartesianTest.Enum Cut cut,
-            @Values(booleans = {false, true}) boolean hasAnotherOpen) {
+            @CartesianTest.Enum Cut cut, @Values(booleans = {false, true}) boolean hasAnotherOpen) {
         var story = new Scenario(3, 3, 2);
         SimulatedServer gateway = story.cluster.addServer(false, true);
         gateway.start();
@@ -31,8 +30,7 @@ class WaitingOnARemoteShareTest {
                 story.cluster.newClient(0, List.of(gateway)), hasAnotherOpen ? List.of("share0") : List.of());
         var jobs = story.await(taker.findRemote("share1")).queue("jobs", String.class);
         var call = taker.hawser()
-                .transactAsync(
-                        TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(3_300)), jobs::take);
+                .transactAsync(TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(3_300)), jobs::take);
         story.passMillis(2_000);
         assertThat(call).isNotDone();
 

@@ -48,8 +48,8 @@ final class Leases {
     private final Set<LeaseHolders.Holder> found = new HashSet<>();
     private final Set<Integer> toRead = new TreeSet<>();
 
-    /** The shares in which a lease has lately been closed. Its acquire may still have been under way. */
-    private final Map<Integer, Long> closedAtTickByShare = new TreeMap<>();
+    /** The shares in which a lease has lately been kept or closed. Its acquire may still have been under way. */
+    private final Map<Integer, Long> heardAtTickByShare = new TreeMap<>();
 
     private long ticks;
 
@@ -83,11 +83,9 @@ final class Leases {
     void onKeep(ToGroup.KeepLease word) {
         holders.hear(word, context.clock().running());
         lookAt(word.share());
-        if (word.ends()) {
-            closedAtTickByShare.put(word.share(), ticks);
-            if (!found.contains(new LeaseHolders.Holder(word.share(), word.token()))) {
-                toRead.add(word.share());
-            }
+        heardAtTickByShare.put(word.share(), ticks);
+        if (word.ends() && !found.contains(new LeaseHolders.Holder(word.share(), word.token()))) {
+            toRead.add(word.share());
         }
     }
 
@@ -108,8 +106,8 @@ final class Leases {
         }
         if (ticks++ % REVIEW_TICKS == 0) {
             toRead.addAll(byShare.keySet());
-            toRead.addAll(closedAtTickByShare.keySet());
-            closedAtTickByShare.values().removeIf(tick -> ticks - tick > SEARCH_TICKS);
+            toRead.addAll(heardAtTickByShare.keySet());
+            heardAtTickByShare.values().removeIf(tick -> ticks - tick > SEARCH_TICKS);
         }
         toRead.forEach(this::read);
         toRead.clear();
