@@ -98,3 +98,5 @@ The reader wrote none of these changes, and ran none of the tests. "Unrecorded" 
 | `LostZoneTest` | It is looser. Its assertions are the same, but the loss of the large zone is now expected to fail, as [its fix was undone](../bugs/half-of-the-stores-stop-every-group.md) |
 | `readSent` in `scripted-cluster.ts` | It is looser, and unrecorded. It demanded that no attempt has a guard, and now accepts guards of the kind `follows` in every test |
 | `glimpses.test.ts` | It is as strict, as two tests only supply a new argument |
+
+Three of the looser ones have been mended since. `EveryRequestInACrowdTest` sends its whole crowd over TCP again, and a second one over WebSocket. `FinalNoTest` checks the reason and the runs after one lost vote. `DeniedGuardTest` has a case in which no denial names its key.

@@ -168,6 +168,17 @@ class DeniedGuardTest extends ClientStory {
     }
 
     @Test
+    void aDenialThatNeverNamesItsKeyIsFinalAllTheSame() {
+        var call = update(IF_FIVE);
+        deny(submitted(), Denial.Reason.GUARD_FAILED, 7);
+
+        for (int number = 2; number <= 4; number++) {
+            gateway.send(new ToProcess.Denied(submitted().id(), number, 7, Denial.of(Denial.Reason.GUARD_FAILED)));
+        }
+        assertFailedAfter(4, call);
+    }
+
+    @Test
     void andADenialThatNamesNoKey() {
         update(IF_FIVE);
         gateway.send(new ToProcess.Denied(submitted().id(), 1, 7, Denial.of(Denial.Reason.GUARD_FAILED)));

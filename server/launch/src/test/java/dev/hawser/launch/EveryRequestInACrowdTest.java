@@ -34,7 +34,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -56,7 +55,6 @@ class EveryRequestInACrowdTest {
     private static final int SESSIONS = 40;
     private static final int HTTP_CALLERS = 100;
 
-    private static final List<RawLink.Dialer> DIALERS = List.of(RawLink.Tcp::new, RawLink.Web::new);
     private static final AtomicLong ORIGINS = new AtomicLong();
 
     private static LocalCluster cluster;
@@ -144,14 +142,18 @@ class EveryRequestInACrowdTest {
     @ParameterizedTest
     @MethodSource("dev.hawser.launch.LargestRequests#onTheWire")
     void onTheWire(Row row) throws Exception {
+        askAtOnce(row, SESSIONS, RawLink.Tcp::new);
+        askAtOnce(row, SESSIONS / 2, RawLink.Web::new);
+    }
+
+    private static void askAtOnce(Row row, int sessions, RawLink.Dialer dialer) throws Exception {
         ToGateway.Hello hello = LargestRequests.hello(row.opensShare() ? List.of(share) : List.of());
 
-        var sessions = new AtomicInteger();
-        Set<Object> heard = atOnce(SESSIONS, () -> {
+        Set<Object> heard = atOnce(sessions, () -> {
             long origin = ORIGINS.addAndGet(1 << 20);
             return new RawSession(row.answer(), row.awaitsAnswers() ? row.each() : 0)
                     .say(
-                            DIALERS.get(sessions.getAndIncrement() % DIALERS.size()),
+                            dialer,
                             cluster.addresses(),
                             hello,
                             welcome -> IntStream.rangeClosed(1, row.each())

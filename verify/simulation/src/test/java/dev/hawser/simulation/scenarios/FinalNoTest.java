@@ -105,6 +105,9 @@ class FinalNoTest {
                 .doesNotContainNull()
                 .map(conflict -> conflict.share() + ":" + conflict.key())
                 .containsExactly("share1:free", "share1:gone/a");
+        var adding = (Outcome.Aborted<?>) story.await(calls.get(0));
+        assertThat(adding.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
+        assertThat(adding.attempts()).isEqualTo(2);
     }
 
     @Test
