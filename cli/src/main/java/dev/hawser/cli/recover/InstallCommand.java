@@ -45,13 +45,14 @@ final class InstallCommand extends PrintingCommand {
                 if (Files.isSameFile(OutputFile.folderOf(path), config.data())) {
                     throw new IllegalArgumentException("Move " + path + " out of the data folder.");
                 }
-                boolean isNews = recovered.install(disk, config.id(), (owner, names) -> {
-                    String attic = atticFor(owner, config.data());
-                    disk.moveInto(attic, names);
-                    out().printf(
-                                    "The sealed files are now in %s.%n",
-                                    config.data().resolve(attic));
-                });
+                boolean isNews =
+                        recovered.install(disk, config.id(), config.tuning().history(), (owner, names) -> {
+                            String attic = atticFor(owner, config.data());
+                            disk.moveInto(attic, names);
+                            out().printf(
+                                            "The sealed files are now in %s.%n",
+                                            config.data().resolve(attic));
+                        });
                 out().printf(
                                 isNews
                                         ? "Server %d now belongs to cluster %s. Start it. The cluster serves once all its stores run.%n"

@@ -44,7 +44,8 @@ final class SealCommand extends PrintingCommand {
                         "Write " + path + " outside the data folder, which must stay as it is.");
             }
             try (var output = new OutputFile(path)) {
-                SealedFolder sealed = SealedFolder.seal(disk, config.id(), output.archive());
+                SealedFolder sealed =
+                        SealedFolder.seal(disk, config.id(), config.tuning().history(), output.archive());
                 output.publish();
                 out().printf(
                                 "Sealed the folder of %s, and wrote it to %s.%n",

@@ -198,10 +198,12 @@ public final class Rebuild {
                 }
             }));
         }
-        List<Integer> roomy = sources().stream()
-                .filter(server -> folders.stream()
-                        .allMatch(folder ->
-                                folder.server() != server || CarriedHistory.fits(writer.offset(), folder.freeBytes())))
+        List<RecoveredCluster.Roomy> roomy = folders.stream()
+                .filter(store -> folders.stream()
+                        .allMatch(folder -> folder.server() != store.server()
+                                || (CarriedHistory.fits(writer.offset(), folder.freeBytes())
+                                        && folder.limits().keepsAsMuchAs(store.limits()))))
+                .map(store -> new RecoveredCluster.Roomy(store.server(), store.limits()))
                 .toList();
         var recovered = new RecoveredCluster(
                 into,

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.store.history.CarriedHistory;
+import dev.hawser.server.store.history.HistorySettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,8 @@ import java.util.stream.IntStream;
  * @param historySection where the history of the replayed logs is
  * @param kept how much of the earlier history stays in which folders
  * @param unreadAfter no consumer needs the history up to this time
- * @param roomy the stores that had room for all the replayed history when they were sealed. The others rely on them
+ * @param roomy the stores that had room for all the replayed history when they were sealed. Another relies on those that are set
+ *     to keep no less than it is
  */
 public record RecoveredCluster(
         Archive archive,
@@ -41,9 +43,20 @@ public record RecoveredCluster(
         long historySection,
         List<CarriedHistory.Kept> kept,
         long unreadAfter,
-        List<Integer> roomy) {
+        List<Roomy> roomy) {
     static final String KIND = "recovered cluster of Hawser, format 3";
     private static final String EARLIER_KIND = "recovered cluster of Hawser, format 2";
+
+    /** A store with room, and how much history it is set to keep. */
+    public record Roomy(int server, HistorySettings limits) {
+        void write(ByteWriter out) {
+            limits.writeLimits(out.writeVarint(server));
+        }
+
+        static Roomy read(ByteReader in) {
+            return new Roomy(in.readInt(), HistorySettings.readLimits(in));
+        }
+    }
 
     /** Keeps the files of a sealed folder elsewhere. */
     public interface Attic {
@@ -58,7 +71,7 @@ public record RecoveredCluster(
         return out.writeVarint(historySection)
                 .writeList(kept, CarriedHistory.Kept::write)
                 .writeVarint(unreadAfter)
-                .writeInts(roomy)
+                .writeList(roomy, Roomy::write)
                 .toArray();
     }
 
@@ -74,7 +87,7 @@ public record RecoveredCluster(
                         in.readVarint(),
                         in.readList(CarriedHistory.Kept::read),
                         in.hasMore() ? in.readVarint() : 0,
-                        in.hasMore() ? in.readList(ByteReader::readInt) : List.of()),
+                        in.hasMore() ? in.readList(Roomy::read) : List.of()),
                 EARLIER_KIND);
     }
 
@@ -84,7 +97,7 @@ public record RecoveredCluster(
      *
      * @return false if the folder belongs to this cluster already, in which case it has not been changed
      */
-    public boolean install(Disk disk, int server, Attic attic) throws IOException {
+    public boolean install(Disk disk, int server, HistorySettings limits, Attic attic) throws IOException {
         if (directory.layout().server(server) == null) {
             throw new IOException("the recovered cluster has the servers %s, and this is server %d"
                     .formatted(
@@ -112,7 +125,7 @@ public record RecoveredCluster(
                 throw new IOException(
                         "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
             }
-            requireRoom(disk, server);
+            requireRoom(disk, server, limits);
             if (found != null && FolderLabel.readSealed(disk) == null) {
                 found.seal(disk);
             }
@@ -126,7 +139,7 @@ public record RecoveredCluster(
         if (!seeds.isEmpty()) {
             Seed.plant(disk, seeds);
         }
-        history.complete(archive.section(historySection), dutyOf(server));
+        history.complete(archive.section(historySection), dutyOf(server, limits));
         disk.open(new FolderLabel(directory.cluster(), server).name()).close();
         disk.syncFolder();
         disk.delete(FolderLabel.INSTALLING);
@@ -145,21 +158,26 @@ public record RecoveredCluster(
                 .toList();
     }
 
-    private CarriedHistory.Duty dutyOf(int server) {
+    private CarriedHistory.Duty dutyOf(int server, HistorySettings limits) {
         IntFunction<List<Integer>> keepers =
                 group -> HistorySources.keeperOf(group, directory.layout()).founders();
         List<Integer> held = IntStream.rangeClosed(1, directory.layout().highestGroup())
                 .filter(group -> keepers.apply(group).contains(server))
                 .boxed()
                 .toList();
+        boolean isRoomy = roomy.stream().anyMatch(store -> store.server == server);
+        List<Integer> reliable = roomy.stream()
+                .filter(store -> store.limits.keepsAsMuchAs(limits))
+                .map(Roomy::server)
+                .toList();
         List<Integer> keptElsewhere = held.stream()
-                .filter(group -> !roomy.contains(server) && !Collections.disjoint(roomy, keepers.apply(group)))
+                .filter(group -> !isRoomy && !Collections.disjoint(reliable, keepers.apply(group)))
                 .toList();
         return new CarriedHistory.Duty(held, keptElsewhere, unreadAfter);
     }
 
     /** It refuses only what is sure not to fit. */
-    private void requireRoom(Disk disk, int server) throws IOException {
+    private void requireRoom(Disk disk, int server, HistorySettings limits) throws IOException {
         long free = disk.freeBytes();
         if (CarriedHistory.fits(archive.file().size(), free)) {
             return;
@@ -168,7 +186,8 @@ public record RecoveredCluster(
         for (Seed seed : seedsOf(server)) {
             seed.chunks().writeTo(chunk -> needed.add(chunk.length));
         }
-        needed.add(new CarriedHistory(disk).leastGrowth(archive.section(historySection), dutyOf(server)));
+        needed.add(new CarriedHistory(disk)
+                .leastGrowth(server, kept, archive.section(historySection), dutyOf(server, limits)));
         if (needed.sum() > free) {
             throw new IOException(
                     ("its disk has %,d MB free, and needs at least %,d MB for the shares and for the history that consumers have yet to"

@@ -10,6 +10,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.store.history.HeldBlocks;
+import dev.hawser.server.store.history.HistorySettings;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory its copy, or null if that is damaged
  * @param history what its history's files have. Those stay in the folder
  * @param freeBytes the room on its disk. The file of an earlier release tells of no room, and of no history
+ * @param limits how much history its server is set to keep
  */
 public record SealedFolder(
         Archive archive,
@@ -31,7 +33,8 @@ public record SealedFolder(
         @Nullable Directory directory,
         List<SealedLog> logs,
         List<HeldBlocks> history,
-        long freeBytes) {
+        long freeBytes,
+        HistorySettings limits) {
     private static final String KIND = "sealed data folder of Hawser, format 2";
     private static final String EARLIER_KIND = "sealed data folder of Hawser, format 1";
 
@@ -40,7 +43,7 @@ public record SealedFolder(
      *
      * @param server the server whose folder it is meant to be
      */
-    public static SealedFolder seal(Disk disk, int server, Archive into) throws IOException {
+    public static SealedFolder seal(Disk disk, int server, HistorySettings limits, Archive into) throws IOException {
         FolderLabel label = labelOf(disk);
         if (label == null) {
             throw new IOException(
@@ -62,7 +65,8 @@ public record SealedFolder(
                 directory,
                 export.writeTo(writer),
                 HeldBlocks.on(disk),
-                disk.freeBytes());
+                disk.freeBytes(),
+                limits);
         writer.finish(folder.manifest());
         return folder;
     }
@@ -85,7 +89,8 @@ public record SealedFolder(
                         in.readBoolean() ? Directory.read(in) : null,
                         in.readList(SealedLog::read),
                         in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
-                        in.hasMore() ? in.readVarint() : 0),
+                        in.hasMore() ? in.readVarint() : 0,
+                        in.hasMore() ? HistorySettings.readLimits(in) : HistorySettings.DEFAULT),
                 EARLIER_KIND);
     }
 
@@ -108,9 +113,10 @@ public record SealedFolder(
         if (directory != null) {
             directory.write(out);
         }
-        return out.writeList(logs, SealedLog::write)
+        out.writeList(logs, SealedLog::write)
                 .writeList(history, HeldBlocks::write)
-                .writeVarint(freeBytes)
-                .toArray();
+                .writeVarint(freeBytes);
+        limits.writeLimits(out);
+        return out.toArray();
     }
 }

@@ -59,7 +59,7 @@ public final class SimulatedRecovery {
             contents.put(server.id(), contentsOf(disk, disk.list()));
             persist(server.disk(), 2, mounted -> {
                 Archive archive = newFile();
-                SealedFolder.seal(mounted, server.id(), archive);
+                SealedFolder.seal(mounted, server.id(), server.historySettings(), archive);
                 sealed.add(archive);
             });
             Violation.require(!mayStartOn(disk), () -> server + " may start on a sealed folder");
@@ -107,7 +107,7 @@ public final class SimulatedRecovery {
         persist(
                 server.disk(),
                 MOST_CHANGES_BEFORE_A_CUT,
-                disk -> recovered.install(disk, server.id(), (owner, names) -> {
+                disk -> recovered.install(disk, server.id(), server.historySettings(), (owner, names) -> {
                     for (String name : names) {
                         if (name.equals(owner.sealedName())) {
                             disk.syncFolder();

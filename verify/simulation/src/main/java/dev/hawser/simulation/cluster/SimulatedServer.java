@@ -169,6 +169,10 @@ public final class SimulatedServer {
         this.history = history;
     }
 
+    HistorySettings historySettings() {
+        return history;
+    }
+
     /** Installs a release that speaks these versions. It takes effect at the next start. */
     public void install(Versions release) {
         versions = release;

@@ -15,6 +15,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Rebuild;
+import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -239,6 +241,26 @@ class RecoveredHistoryTest extends FeedStory {
         disk.setCapacity(Long.MAX_VALUE);
         recovery.install(Objects.requireNonNull(recovery.build()), servers);
         story.cluster.awaitReady();
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"604800, 0", "604800, 5000", "2, 34359738368"})
+    void noStoreReliesOnOneThatIsSetToKeepLess(long seconds, long bytes) {
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 10, 2_000);
+        client.process().kill();
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        story.passMillis(3_000);
+        servers.get(2).setHistory(new HistorySettings(Micros.ofSeconds(seconds), bytes));
+        servers.subList(0, 2).forEach(store -> store.disk().setCapacity(120 << 20));
+
+        installRecovery(servers);
+        servers.forEach(store -> store.disk().setCapacity(Long.MAX_VALUE));
+        story.cluster.awaitReady();
+        story.passMillis(20_000);
+
         assertThat(readAll(open(story.connect(), "billing"))).hasSize(10);
     }
 

@@ -46,6 +46,21 @@ public final class CarriedHistory {
      */
     public record Duty(List<Integer> groups, List<Integer> keptElsewhere, long unreadAfter) {}
 
+    /** Some of a group's blocks. The files that stay and the logs of several servers may all have the same one, which is written once. */
+    private static final class Stretches {
+        private final TreeMap<Long, Long> ends = new TreeMap<>();
+
+        /** Tells whether any of these blocks is new. */
+        boolean add(long after, long through) {
+            Map.Entry<Long, Long> before = ends.floorEntry(after);
+            if (through <= after || (before != null && through <= before.getValue())) {
+                return false;
+            }
+            ends.put(before != null && after <= before.getValue() ? before.getKey() : after, through);
+            return true;
+        }
+    }
+
     private final Disk disk;
     private final Map<Integer, GroupHistory> groups = new TreeMap<>();
 
@@ -55,10 +70,7 @@ public final class CarriedHistory {
 
     /** Changes no old file, and returns the names that must stay in the folder when the others leave it. */
     public List<String> select(int server, List<Kept> kept) throws IOException {
-        Map<Integer, Long> ends = new TreeMap<>();
-        kept.stream()
-                .filter(each -> each.stores.contains(server))
-                .forEach(each -> ends.put(each.group, Recorder.lastSequenceOf(each.index)));
+        Map<Integer, Long> ends = endsOn(server, kept);
         List<String> staying = new ArrayList<>();
         for (String name : disk.list()) {
             long end = ends.getOrDefault(groupOf(name), 0L);
@@ -74,27 +86,48 @@ public final class CarriedHistory {
         return staying;
     }
 
+    /** Returns the last block of each group that may stay in a server's files. */
+    private static Map<Integer, Long> endsOn(int server, List<Kept> kept) {
+        Map<Integer, Long> ends = new TreeMap<>();
+        kept.stream()
+                .filter(each -> each.stores.contains(server))
+                .forEach(each -> ends.put(each.group, Recorder.lastSequenceOf(each.index)));
+        return ends;
+    }
+
     /** Tells whether so many bytes can be written with no history given up. */
     public static boolean fits(long bytes, long freeBytes) {
         return bytes <= freeBytes - Retention.LEAST_FREE_BYTES;
     }
 
     /** Returns by how much the files grow if all is given up that may be, which can be less than nothing. It changes no file. */
-    public long leastGrowth(Archive.Source replayed, Duty duty) throws IOException {
+    public long leastGrowth(int server, List<Kept> kept, Archive.Source replayed, Duty duty) throws IOException {
         var bytes = new LongAdder();
-        replayed.writeTo(piece -> blocksIn(piece).forEach((group, blocks) -> {
-            if (duty.groups.contains(group) && !duty.keptElsewhere.contains(group)) {
-                blocks.stream()
-                        .filter(block -> block.summary().endTime() > duty.unreadAfter)
-                        .forEach(block -> bytes.add(block.records().length()));
-            }
-        }));
+        Map<Integer, Long> ends = endsOn(server, kept);
+        Map<Integer, Stretches> had = new TreeMap<>();
+        duty.groups.forEach(group -> had.put(group, new Stretches()));
         for (String name : disk.list()) {
-            Segment segment = duty.groups.contains(groupOf(name)) ? Segment.load(disk, name) : null;
-            if (segment != null && segment.summary().endTime() <= duty.unreadAfter) {
-                bytes.add(-segment.bytes());
+            Stretches ofGroup = had.get(groupOf(name));
+            Segment segment = ofGroup == null ? null : Segment.load(disk, name);
+            if (ofGroup != null && segment != null) {
+                Summary file = segment.summary();
+                ofGroup.add(file.after(), Math.min(file.through(), ends.getOrDefault(groupOf(name), 0L)));
+                if (file.endTime() <= duty.unreadAfter) {
+                    bytes.add(-segment.bytes());
+                }
             }
         }
+        replayed.writeTo(piece -> blocksIn(piece).forEach((group, blocks) -> {
+            Stretches ofGroup = had.get(group);
+            if (ofGroup != null && !duty.keptElsewhere.contains(group)) {
+                for (Block block : blocks) {
+                    Summary summary = block.summary();
+                    if (ofGroup.add(summary.after(), summary.through()) && summary.endTime() > duty.unreadAfter) {
+                        bytes.add(block.records().length());
+                    }
+                }
+            }
+        }));
         return bytes.sum();
     }
 

@@ -1,5 +1,7 @@
 package dev.hawser.server.store.history;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Micros;
 import java.time.Duration;
 
@@ -16,6 +18,19 @@ public record HistorySettings(long retentionMicros, long maxBytes, int segmentBy
     /** History goes a segment at a time, so that is a small part of it. */
     public HistorySettings(long retentionMicros, long maxBytes) {
         this(retentionMicros, maxBytes, (int) Math.min(32 << 20, maxBytes / 64), Long.MAX_VALUE);
+    }
+
+    /** Tells whether neither of its limits is lower than the other's. */
+    public boolean keepsAsMuchAs(HistorySettings other) {
+        return retentionMicros >= other.retentionMicros && maxBytes >= other.maxBytes;
+    }
+
+    public void writeLimits(ByteWriter out) {
+        out.writeLong(retentionMicros).writeLong(maxBytes);
+    }
+
+    public static HistorySettings readLimits(ByteReader in) {
+        return new HistorySettings(in.readLong(), in.readLong());
     }
 
     long segmentMicros() {
