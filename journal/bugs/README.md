@@ -57,6 +57,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery drops the history](a-recovery-drops-the-history.md) | a review | lost data | fixed |
 | [After a recovery, `remove` does not wait for the history](a-recovery-during-a-remove-loses-history.md) | none | lost data | fixed |
 | [A recovery leaves history behind, and says that nothing is lost](a-recovery-leaves-history-behind-in-silence.md) | a review | lost data | fixed |
+| [`recover install` leaves out unread history, and relies on a store that keeps none](a-recovery-relies-on-a-store-that-keeps-no-history.md) | a-recovery-relies-on-a-store-that-keeps-no-history | lost data | fixed |
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [After a recovery, `remove` does not wait for a sole former holder](a-remove-after-a-recovery-does-not-wait-for-a-sole-holder.md) | a tester | lost data | fixed |
@@ -421,6 +422,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
+| [A client is slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | not reproduced |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
@@ -468,6 +470,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A move to another gateway threw away an answer that was on its way](a-move-throws-an-answer-away.md) | K30 | broken promise | partly fixed |
 | [Against a 0.3.0 cluster, a new client blamed the address or TLS](a-new-client-does-not-name-the-old-version.md) | a tester | broken promise | fixed |
 | [One key with a new enum constant made a whole map unusable for the old release](a-new-enum-constant-in-a-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
+| [A lease whose holder dies just after the acquire lasts up to 10 s too long](a-new-lease-outlives-its-dead-holder.md) | none | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
@@ -571,6 +574,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
+| [`recover install` refuses a disk that has room](recover-install-refuses-a-disk-that-has-room.md) | recover-install-refuses-a-disk-that-has-room | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
 | [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34, later K29 | broken promise | partly fixed |
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
@@ -597,7 +601,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [Two continuous backups with the same path share one consumer](two-backups-with-one-path-share-a-consumer.md) | two-backups-with-one-path-share-a-consumer | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
-| [After a failover, typed text ended as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | partly fixed |
+| [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | open |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | open |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |

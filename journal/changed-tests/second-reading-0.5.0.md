@@ -100,3 +100,4 @@ The reader wrote none of these changes, and ran none of the tests. "Unrecorded" 
 | `glimpses.test.ts` | It is as strict, as two tests only supply a new argument |
 
 Three of the looser ones have been mended since. `EveryRequestInACrowdTest` sends its whole crowd over TCP again, and a second one over WebSocket. `FinalNoTest` checks the reason and the runs after one lost vote. `DeniedGuardTest` has a case in which no denial names its key.
+`scripted-cluster.ts` is as it was, since the fix that changed it has been undone.

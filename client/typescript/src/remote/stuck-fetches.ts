@@ -1,25 +1,25 @@
 import { after } from '../connection/moment.js';
-import type { ShareIdentity } from '../view/share-identity.js';
-import type { Fetcher } from './extracts.js';
+import type { Fetcher, Need } from './extracts.js';
 
 /**
- * Calls back if work on the shares waits for a lost group or a doubt, and names those that are lost. While their link or their leaders
- * merely stall, it does not. Returns what ends the watch.
+ * Calls back if fetches wait for a lost group or a doubt. While their link or their leaders merely stall, it does not. Returns what ends
+ * the watch.
  */
 export function whenStuck(
   fetcher: Fetcher,
-  shares: readonly ShareIdentity[],
+  needs: readonly Need[],
   patienceMs: number,
-  onStuck: (lost: readonly ShareIdentity[]) => void,
+  onStuck: () => void,
 ): () => void {
   let isOver = false;
   const check = async () => {
-    const responses = await Promise.all(shares.map((share) => fetcher.ping(share, patienceMs)));
+    const shares = new Set(needs.map(({ share }) => share));
+    const responses = await Promise.all(Array.from(shares, (share) => fetcher.ping(share, patienceMs)));
     if (isOver) return;
-    if (responses.includes('refusal')) onStuck(shares.filter((_, i) => responses[i] === 'refusal'));
+    if (responses.includes('refusal')) onStuck();
     else if (responses.includes('silence')) void check();
     // The answers to the fetches may be just behind.
-    else timer = after(patienceMs, () => onStuck([]));
+    else timer = after(patienceMs, onStuck);
   };
   let timer = after(patienceMs, () => void check());
   return () => {

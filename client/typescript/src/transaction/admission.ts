@@ -26,8 +26,6 @@ export class Admission {
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what tells it that it has been let in. */
   readonly #queue = new Map<Pass, () => void>();
-  /** Those that were queued before their first run, until that begins. No later body may run ahead of them. */
-  readonly #unbegun = new Set<Pass>();
   #isLettingIn = false;
 
   constructor(
@@ -41,7 +39,7 @@ export class Admission {
 
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
   get defersBodies(): boolean {
-    return !this.#hasRoom || this.#unbegun.size > 0 || (this.#queue.size > 0 && !this.viewStandsStill());
+    return !this.#hasRoom || (this.#queue.size > 0 && !this.viewStandsStill());
   }
 
   /** Brings the forecast up to date, and lets in those for whom there is room. */
@@ -76,18 +74,12 @@ export class Admission {
         this.#queue.delete(pass);
         this.#count(pass.standing, -1);
         this.#count((pass.standing = standing), 1);
-        if (standing === 'aside') this.#unbegun.delete(pass);
         if (standing === 'queued') this.#queue.set(pass, onLetIn);
         this.#letIn();
       },
     };
-    if (this.defersBodies) this.#unbegun.add(pass);
-    pass.become(this.#unbegun.has(pass) ? 'queued' : 'inFlight');
+    pass.become(this.defersBodies ? 'queued' : 'inFlight');
     return pass;
-  }
-
-  onBegun(pass: Pass): void {
-    this.#unbegun.delete(pass);
   }
 
   /** Whether the gateway has lately asked the process to hold back. */
@@ -125,19 +117,11 @@ export class Admission {
   #letIn(): void {
     if (this.#isLettingIn) return;
     this.#isLettingIn = true;
-    this.#letInWhile(this.#queue.keys(), () => !this.holdsBackForView(0));
-    // These may not need a fresh view.
-    this.#letInWhile(this.#unbegun, () => true);
-    this.#isLettingIn = false;
-  }
-
-  #letInWhile(passes: Iterable<Pass>, condition: () => boolean): void {
-    for (const pass of passes) {
-      if (this.#queue.size === 0 || !this.#hasRoom || !condition()) return;
-      const onLetIn = this.#queue.get(pass);
-      if (!onLetIn) continue;
+    for (const [pass, onLetIn] of this.#queue) {
+      if (!this.#hasRoom || this.holdsBackForView(0)) break;
       pass.become('inFlight');
       onLetIn();
     }
+    this.#isLettingIn = false;
   }
 }

@@ -11,12 +11,9 @@ export type Guard =
   | { kind: 'matches' | 'matchesExactly'; key: Key; fields: Uint8Array }
   | { kind: 'between'; key: Key; min: bigint; max: bigint }
   /** No object breaks it. It is a conflict if the range's first entry has gained a type beside these, which a write may have lost. */
-  | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array }
-  /** The attempt is abandoned unless that transaction has committed. The key is empty. */
-  | { kind: 'follows'; key: Key; earlier: TransactionId };
+  | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array };
 
 export const FIRST_VERSION_WITH_SAMPLED_TYPES = 10;
-export const FIRST_VERSION_WITH_FOLLOWS = 10;
 
 /** What an attempt did in one share. */
 export interface Part {
@@ -108,7 +105,5 @@ function writeGuard(out: Writer, guard: Guard): Writer {
       return out.byte(3).key(guard.key).signed(guard.min).signed(guard.max);
     case 'sampledTypes':
       return out.byte(231).key(guard.key).key(guard.range.from).key(guard.range.to).bytes(guard.types);
-    case 'follows':
-      return writeId(out.byte(235).key(guard.key), guard.earlier);
   }
 }

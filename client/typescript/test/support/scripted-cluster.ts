@@ -176,11 +176,8 @@ export function readSent(input: Reader) {
       const acknowledgement = first ? { heardThrough: input.varint() } : { delivered: readDelivered(input) };
       const parts = input.list(() => {
         const [share, reads] = [input.varint(), input.list(readSpan)];
-        const guards = input.list(() => {
-          expect(input.byte(), 'the kind of a guard').toBe(235);
-          return { kind: 'follows', key: input.key(), earlier: readId(input) } as const;
-        });
-        return { share, reads, guards, writes: input.list(readChange) };
+        expect(input.varint(), 'guards').toBe(0);
+        return { share, reads, guards: [], writes: input.list(readChange) };
       });
       return {
         kind: 'submit',

@@ -20,7 +20,6 @@ public sealed interface Guard {
     int KEYS_OF_FORM = 173;
     int FLOAT_FIELD = 174;
     int SAMPLED_TYPES = 231;
-    int FOLLOWS = 235;
 
     Key key();
 
@@ -153,33 +152,6 @@ public sealed interface Guard {
         }
     }
 
-    /**
-     * An earlier transaction has committed in the share's group. With it, a program can send writes of one object without waiting for each
-     * answer, and none overtakes another. It concerns no object, and may be sent from version 10 on.
-     */
-    record Follows(TxId earlier) implements Guard {
-        @Override
-        public Key key() {
-            return Key.EMPTY;
-        }
-
-        @Override
-        public int payloadBytes() {
-            return 3 * Long.BYTES;
-        }
-
-        @Override
-        public boolean holdsFor(byte @Nullable [] object) {
-            return true;
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            key().write(out.writeByte(FOLLOWS));
-            earlier.write(out);
-        }
-    }
-
     static Guard read(ByteReader in) {
         return read(in.readByte(), in);
     }
@@ -193,10 +165,6 @@ public sealed interface Guard {
             case KEYS_OF_FORM -> new KeysOfForm(KeyForm.read(key, in));
             case FLOAT_FIELD -> new FloatField(key, in.readString());
             case SAMPLED_TYPES -> new SampledTypes(key, KeyRange.read(in), in.readBytes());
-            case FOLLOWS -> {
-                ByteReader.require(key.length() == 0, "a guard on an earlier transaction has no key");
-                yield new Follows(TxId.read(in));
-            }
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }

@@ -126,7 +126,7 @@ final class DecidedState extends GroupView {
                 attempts.writeEntry(attempt, part, time, entries);
             }
         }
-        ids.addCommit(attempts.owner(attempt), attempts.origin(attempt), attempts.birth(attempt));
+        ids.add(attempts.owner(attempt), attempts.origin(attempt), attempts.birth(attempt), ALL_ATTEMPTS);
     }
 
     @Override
@@ -141,13 +141,7 @@ final class DecidedState extends GroupView {
 
     @Override
     void recordCommit(AttemptId attempt, Acknowledgement acknowledgement, long time, List<Integer> groups) {
-        TxId id = attempt.id();
-        ids.addCommit(id.owner(), id.origin(), id.birth());
-    }
-
-    /** Returns true only if the transaction commits before whatever is decided next. A commit that has been forgotten does not count. */
-    boolean hasCommitted(TxId id) {
-        return ids.hasCommit(id.owner(), id.origin(), id.birth()) || applied.ledger.commitTimeOf(id) > 0;
+        noteAllAttemptsOf(attempt.id());
     }
 
     @Override

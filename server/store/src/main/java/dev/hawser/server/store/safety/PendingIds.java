@@ -9,13 +9,10 @@ final class PendingIds {
     private static final int BIRTH = 2;
     private static final int NUMBER = 3;
 
-    /** Stands for the number of a commit, which bears on all attempts. */
-    private static final long COMMITTED = Long.MAX_VALUE;
-
     final HashedQueue rows = new HashedQueue();
 
     /** Notes that the decision may bear on the votes of the id's attempts up to this number. */
-    void add(long owner, long origin, long birth, long number) {
+    void add(long owner, long origin, long birth, int number) {
         long row = rows.add(hashOf(origin, birth), null);
         rows.set(row, OWNER, owner);
         rows.set(row, ORIGIN, origin);
@@ -23,27 +20,12 @@ final class PendingIds {
         rows.set(row, NUMBER, number);
     }
 
-    void addCommit(long owner, long origin, long birth) {
-        add(owner, origin, birth, COMMITTED);
-    }
-
-    /** Returns true only if the id's commit has been decided. */
-    boolean hasCommit(long owner, long origin, long birth) {
-        return search(owner, origin, birth, COMMITTED, /* ifUnsure= */ false);
-    }
-
     boolean mayBearOn(long owner, long origin, long birth, int number) {
-        return search(owner, origin, birth, number, /* ifUnsure= */ true);
-    }
-
-    private boolean search(long owner, long origin, long birth, long number, boolean ifUnsure) {
         int steps = 0;
         for (long row = rows.newest(hashOf(origin, birth)); row != HashedQueue.NONE; row = rows.before(row)) {
             boolean isSame =
                     rows.get(row, BIRTH) == birth && rows.get(row, ORIGIN) == origin && rows.get(row, OWNER) == owner;
-            if (++steps > HashedQueue.MAX_STEPS) {
-                return ifUnsure;
-            } else if (isSame && rows.get(row, NUMBER) >= number) {
+            if (++steps > HashedQueue.MAX_STEPS || (isSame && rows.get(row, NUMBER) >= number)) {
                 return true;
             }
         }

@@ -4,8 +4,6 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.Guard;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Findings;
@@ -25,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * conflict, the marks let the second pass only when the first is decided here. So the second gets the later time.
  */
 final class Rules {
-    private static final Obstacle TOO_EARLY = new Obstacle(Denial.of(Denial.Reason.ABANDONED), false);
-
     private final GroupView view;
     private final Effort effort;
     private final Validator validator;
@@ -80,20 +76,9 @@ final class Rules {
             obstacle = validator.validate(attempt);
         }
         if (obstacle == null && view instanceof DecidedState decided) {
-            obstacle = wouldOvertake(attempt, decided) ? TOO_EARLY : decided.unseen.obstacleTo(attempt);
+            obstacle = decided.unseen.obstacleTo(attempt);
         }
         return obstacle != null ? obstacle : rehearsal.tryOut(attempt, fedBytes);
-    }
-
-    private static boolean wouldOvertake(Attempt attempt, DecidedState decided) {
-        for (Part part : attempt.parts()) {
-            for (Guard guard : part.guards()) {
-                if (guard instanceof Guard.Follows follows && !decided.hasCommitted(follows.earlier())) {
-                    return true;
-                }
-            }
-        }
-        return false;
     }
 
     /** Tells whether something that the attempt read has been overwritten, so that no copy of it can ever pass. */
