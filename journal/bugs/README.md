@@ -422,7 +422,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
-| [A client is slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | not reproduced |
+| [A client is slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | open |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |

@@ -1,6 +1,6 @@
 # A client is slow to return after several power cuts
 
-Reports: none. Harm: broken promise. State: not reproduced.
+Reports: none. Harm: broken promise. State: open.
 
 **Found by** the simulation, with seed 1093004004 at 16e73448.
 
@@ -8,4 +8,6 @@ Reports: none. Harm: broken promise. State: not reproduced.
 
 **How it showed.** A gateway turned the client away 1 ms before the last cut. The client then sent no hello for the remaining 5.8 s of the run, while the other clients were served. Nothing was lost or wrong.
 
-**Cause.** It has not been traced. Its next dial may have reached a server just as that lost power, and waited out a patience that its earlier failures had lengthened. Seeds shift with the code, so no test holds the case yet.
+**Cause.** It has not been traced. Its next dial may have reached a server just as that lost power, and waited out a patience that its earlier failures had lengthened.
+
+**Test.** `SeedsTest.aClientReturnsSoonAfterSeveralPowerCuts` is expected to fail. Seeds shift with the code, so its passing would not show that the bug is gone.
