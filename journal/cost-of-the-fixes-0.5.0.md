@@ -23,3 +23,16 @@ Commit 59699d63 was measured in the same way.
 | | Servers' cores | 6.5; 5.6; 5.9 | 6.2; 5.8; 6.7 |
 
 The median of `moves` is 5% lower, and within the range of 0.4.0. No run had a violation. Commits that only read, and commits across groups, were not measured by themselves.
+
+## With version 10
+
+Commit 91eca79b was measured in the same way.
+
+| `hawser bench` | Figure | 16383144 | 91eca79b |
+|---|---|---|---|
+| `moves` | Thousands a second | 101; 128; 141 | 118; 116; 123 |
+| `moves --writers 1` | p50 until confirmed, ms | 1.27; 1.26; 1.05 | 1.17; 1.46; 1.09 |
+| `peak --scale 0.25 --gateways 3` | Worst p99, ms | 32.4; 29.8; 28.4 | 28.9; 29.4; 85.5 |
+| | Servers' cores | 7.1; 6.7; 6.3 | 6.1; 5.9; 6.6 |
+
+The median of `moves` is 7% lower, and within the range of 0.4.0. The host withheld most processor time in the first run of 0.4.0 and in the last of 91eca79b. No run had a violation. Puts over HTTP and TypeScript's appends were not measured.
