@@ -6,3 +6,5 @@
 | The simulation's `SimulatedServer` | A server may join only the cluster that it was started for. It used to be one fixed id. | `Disaster` has two clusters. The mesh keeps them apart, as the greetings of real servers do. |
 
 The recovery from saved folders moved from `SavedFoldersTest` to `RecoveryOfSavedFoldersTest`, so that the two can run side by side. Their checks are now in `SavedDataCheck`, unchanged.
+
+For the request `FindEnd`, `FatesTest`, `RecoveredHistoryTest` and `RequestsInEveryStateTest` pass one more argument, with the same assertions. TypeScript's `wire-vectors.test.ts` leaves out its vector, as only the command line sends it.

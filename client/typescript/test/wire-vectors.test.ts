@@ -293,8 +293,8 @@ test('every message to a gateway has the bytes that Java gives it', () => {
     return 'groups' in message ? 'submitOnAMovedShare' : message.kind;
   };
   const encoded = toGateway.map((message) => [nameOf(message), Buffer.from(encode(message)).toString('hex')]);
-  // Only the command line restores a cluster.
-  expect(Object.fromEntries(encoded)).toEqual({ ...vectors.toGateway, restoreConsumer: undefined });
+  // Only the command line restores a cluster, or ends the history at a cluster time.
+  expect(Object.fromEntries(encoded)).toEqual({ ...vectors.toGateway, restoreConsumer: undefined, findEnd: undefined });
 });
 
 // Only a client that names forms in its `Narrow` is told of them.

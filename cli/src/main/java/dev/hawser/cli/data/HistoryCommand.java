@@ -55,6 +55,12 @@ public final class HistoryCommand extends PrintingCommand {
             description = "End at this moment.")
     private @Nullable TimeOption until;
 
+    @Option(
+            names = "--surviving",
+            description =
+                    "Do not fail if --until is a cluster time in the span from which a recovery may have lost commits.")
+    private boolean surviving;
+
     @Option(names = "--json", description = "Print a line of JSON for each commit, as 'hawser changes' does.")
     private boolean json;
 
@@ -75,7 +81,8 @@ public final class HistoryCommand extends PrintingCommand {
                             feeds,
                             query,
                             since == null ? null : since.clusterTime(),
-                            until == null ? null : until.clusterTime())
+                            until == null ? null : until.clusterTime(),
+                            surviving)
                     .iterator();
             if (!commits.hasNext()) {
                 err().println("-- The history has no such change, as far back as it reaches.");

@@ -58,10 +58,8 @@ record ReportText(Rebuild rebuild, LeftHistory left) {
                     "%nOther commits of those shares may be torn too: if they are older than the logs, or their shares have moved since. No other share has a part of one.%n"
                             .formatted());
             text.append(
-                    "The new cluster lists every commit that may be torn, with its id and its surviving changes, as far back as its history reaches:%n  hawser history --json --since cluster:%d --until cluster:%d '*'%n"
-                            .formatted(
-                                    Math.min(Losses.completeThrough(losses.groups()), rebuild.lastTime()),
-                                    rebuild.lastTime()));
+                    "The new cluster lists every commit that may be torn, with its id and its surviving changes, as far back as its history reaches:%n  hawser history --json --surviving --since cluster:%d --until cluster:%d '*'%n"
+                            .formatted(rebuild.completeThrough(), rebuild.lastTime()));
         }
         return text.append(describeHistory()).toString();
     }

@@ -105,7 +105,8 @@ class FatesTest {
         var offline = new OfflineDirectory();
         offline.restore(OfflineDirectory.checkpointOf(before));
 
-        DirectoryState after = offline.successor(8, members.subList(0, 3), 1, group -> new Position(1, 1), 100, null);
+        DirectoryState after =
+                offline.successor(8, members.subList(0, 3), 1, group -> new Position(1, 1), 100, null, Long.MAX_VALUE);
 
         assertKept(before, after);
         assertKept(before.directory(), after.directory());

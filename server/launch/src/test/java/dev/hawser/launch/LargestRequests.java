@@ -31,6 +31,7 @@ import dev.hawser.kernel.wire.ToGateway.Delete;
 import dev.hawser.kernel.wire.ToGateway.EndTurn;
 import dev.hawser.kernel.wire.ToGateway.Fetch;
 import dev.hawser.kernel.wire.ToGateway.Find;
+import dev.hawser.kernel.wire.ToGateway.FindEnd;
 import dev.hawser.kernel.wire.ToGateway.FindTime;
 import dev.hawser.kernel.wire.ToGateway.Have;
 import dev.hawser.kernel.wire.ToGateway.Hello;
@@ -184,6 +185,7 @@ final class LargestRequests {
                                 1,
                                 new ConsumerEntry("c".repeat(100), 0, "*", 0, "", HistoryPosition.START))),
                 new Row(10, ToProcess.TimeFound.class, ask -> new FindTime(ask.number, 0)),
+                new Row(10, ToProcess.TimeFound.class, ask -> new FindEnd(ask.number, Long.MAX_VALUE)),
                 new Row(10, ToProcess.Present.class, ask -> new AskPresent(ask.number, "*", 0)),
                 new Row(2, ToProcess.Pulse.class, LargestRequests::askTurn),
                 new Row(4, ToProcess.Pulse.class, ask -> new Narrow(NAMES.get(ask.number), RANGES)),

@@ -29,6 +29,12 @@ public final class HistorySearch {
     /** Takes two cluster times, each of which counts if the query has no such time of day. */
     public static Stream<FeedCommit> run(
             Feeds feeds, HistoryQuery query, @Nullable Long sinceTime, @Nullable Long untilTime) {
+        return run(feeds, query, sinceTime, untilTime, false);
+    }
+
+    /** Also takes whether the span may end at a cluster time by which a recovery may have lost commits. */
+    public static Stream<FeedCommit> run(
+            Feeds feeds, HistoryQuery query, @Nullable Long sinceTime, @Nullable Long untilTime, boolean acceptsLoss) {
         Instant since = query.since();
         Instant until = query.until();
         Feeds.Waiter waiter = feeds.waiter();
@@ -42,9 +48,12 @@ public final class HistorySearch {
         if (start >= end) {
             return Stream.empty();
         }
+        long readThrough = until != null || untilTime == null || acceptsLoss
+                ? end
+                : Math.min(present.latest(), waiter.await(() -> feeds.findEnd(end)));
         var consumer = new ConsumerEntry("history", 0, query.pattern(), 0, "", HistoryPosition.after(start));
         Feed feed = new FeedReader(
-                feeds, new ToProcess.Consumers(0, present.history(), end, List.of(consumer), List.of(0L)));
+                feeds, new ToProcess.Consumers(0, present.history(), readThrough, List.of(consumer), List.of(0L)));
         Set<String> sharesWithMatches = new HashSet<>(List.of(query.pattern()));
         return Stream.iterate(
                         Optional.of(feed.next()),

@@ -293,6 +293,19 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /**
+     * Asks how far to read for all commits up to a cluster time. That is past a recovery's gap if some of them may be lost. It is answered by
+     * {@code TimeFound}.
+     */
+    record FindEnd(int request, long time) implements ToGateway, FeedRequest {
+        public static final int FIRST_VERSION = 10;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(236).writeVarint(request).writeVarint(time);
+        }
+    }
+
     /** Asks for the shares of a pattern, unless the directory still has the known version, and then for the groups' times. */
     record AskPresent(int request, String pattern, long knownVersion) implements ToGateway, FeedRequest {
         /** As the known version, this says that the shares may be left out, so that the answer does not need the directory. */
@@ -684,6 +697,7 @@ public sealed interface ToGateway extends Message {
             case 84 -> new RemoveConsumer(in.readInt(), in.readString(), in.readVarint());
             case 151 -> new RestoreConsumer(in.readInt(), in.readLong(), ConsumerEntry.read(in));
             case 85 -> new AskPresent(in.readInt(), in.readString(), in.readVarint());
+            case 236 -> new FindEnd(in.readInt(), in.readVarint());
             case 86 -> new FindTime(in.readInt(), in.readVarint());
             default -> throw new MalformedException("unknown kind of message " + kind);
         };

@@ -132,6 +132,7 @@ class WireVectorsTest {
                         2, 5, new ConsumerEntry("billing", 300, "yard/*", 7, "ann", HistoryPosition.BEFORE_RESTORE)));
         messages.put("removeConsumer", new ToGateway.RemoveConsumer(2, "billing", 300));
         messages.put("askPresent", new ToGateway.AskPresent(2, "yard/*", 300));
+        messages.put("findEnd", new ToGateway.FindEnd(2, 300));
         messages.put("findTime", new ToGateway.FindTime(2, 300));
         messages.put("submit", new ToGateway.Submit(attemptWithEverything()));
         messages.put("submitOnAMovedShare", new ToGateway.Submit(attemptWithEverything(), List.of(0, 300)));

@@ -114,6 +114,7 @@ public final class OfflineDirectory implements SealedLog.Player {
      *
      * @param watermarks where each group's log starts. As they are above zero, a founder that was not given the state counts as incomplete
      * @param closedShares the shares that may lack commits, or null if nothing at all is lost
+     * @param completeThrough no commit up to this time is lost
      */
     public DirectoryState successor(
             long cluster,
@@ -121,11 +122,15 @@ public final class OfflineDirectory implements SealedLog.Player {
             int replicas,
             IntFunction<Position> watermarks,
             long startTime,
-            @Nullable IdRanges closedShares) {
+            @Nullable IdRanges closedShares,
+            long completeThrough) {
         DirectoryState old = Objects.requireNonNull(state);
         Directory before = old.directory();
 
         Lineage lineage = Lineage.of(before).recoveredAt(startTime);
+        if (before.releases().version() >= Lineage.FIRST_VERSION_WITH_VERDICTS) {
+            lineage = lineage.with(new Lineage.Verdict(startTime, completeThrough));
+        }
         Succession succession;
         if (closedShares == null) {
             List<Long> predecessors = new ArrayList<>(List.of(before.cluster()));

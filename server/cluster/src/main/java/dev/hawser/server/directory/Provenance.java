@@ -25,6 +25,7 @@ public record Provenance(
     private static final int RECOVERED = 3;
 
     private static final int RECOVERED_WITH_HISTORY = 4;
+    private static final int RECOVERED_WITH_VERDICTS = 5;
 
     /** Is added to any of those tags, and says that the end of a restore comes last. */
     private static final int RESTORED = 8;
@@ -113,10 +114,17 @@ public record Provenance(
         }
     }
 
+    private int tag() {
+        if (succession == null) {
+            return phase.ordinal();
+        } else if (succession.lineage() == null) {
+            return RECOVERED;
+        }
+        return succession.lineage().verdicts().isEmpty() ? RECOVERED_WITH_HISTORY : RECOVERED_WITH_VERDICTS;
+    }
+
     void write(ByteWriter out) {
-        int tag = succession == null
-                ? phase.ordinal()
-                : succession.lineage() == null ? RECOVERED : RECOVERED_WITH_HISTORY;
+        int tag = tag();
         out.writeByte(restoredAt == 0 ? tag : tag + RESTORED).writeLong(backup).writeVarint(startTime);
         if (succession != null) {
             succession.write(out);
@@ -129,12 +137,14 @@ public record Provenance(
     static Provenance read(ByteReader in) {
         int both = in.readByte();
         int tag = both & ~RESTORED;
-        ByteReader.require(tag >= 0 && tag <= RECOVERED_WITH_HISTORY, "a cluster has an unknown provenance");
+        ByteReader.require(tag >= 0 && tag <= RECOVERED_WITH_VERDICTS, "a cluster has an unknown provenance");
         return new Provenance(
                 tag >= RECOVERED ? Phase.SERVING : Phase.values()[tag],
                 in.readLong(),
                 in.readVarint(),
-                tag >= RECOVERED ? Succession.read(in, tag == RECOVERED_WITH_HISTORY) : null,
+                tag >= RECOVERED
+                        ? Succession.read(in, tag >= RECOVERED_WITH_HISTORY, tag == RECOVERED_WITH_VERDICTS)
+                        : null,
                 both == tag ? 0 : in.readVarint());
     }
 }

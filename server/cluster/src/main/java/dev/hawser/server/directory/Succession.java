@@ -27,11 +27,11 @@ public record Succession(
         }
     }
 
-    static Succession read(ByteReader in, boolean hasLineage) {
+    static Succession read(ByteReader in, boolean hasLineage, boolean hasVerdicts) {
         return new Succession(
                 in.readList(ByteReader::readLong),
                 in.readVarint(),
                 IdRanges.read(in),
-                hasLineage ? Lineage.read(in) : null);
+                hasLineage ? Lineage.read(in, hasVerdicts) : null);
     }
 }

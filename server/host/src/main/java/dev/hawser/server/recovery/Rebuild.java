@@ -161,6 +161,11 @@ public final class Rebuild {
         return lastTime;
     }
 
+    /** Returns the time up to which it has every commit, which is the highest of all if nothing is lost. */
+    public long completeThrough() {
+        return losses().isEmpty() ? Long.MAX_VALUE : Math.min(Losses.completeThrough(losses().groups()), lastTime);
+    }
+
     /** Returns the servers whose folders it has, in order. */
     public List<Integer> sources() {
         return folders.stream().map(SealedFolder::server).distinct().sorted().toList();
@@ -181,8 +186,8 @@ public final class Rebuild {
                 ? null
                 : IdRanges.of(
                         losses().closed().stream().map(ShareEntry::id).sorted().toList());
-        DirectoryState first =
-                directory.successor(cluster, members, replicas, this::startOf, lastTime + Lineage.LEAP_MICROS, closed);
+        DirectoryState first = directory.successor(
+                cluster, members, replicas, this::startOf, lastTime + Lineage.LEAP_MICROS, closed, completeThrough());
         List<Long> sections = new ArrayList<>();
         sections.add(writer.add(sink -> sink.accept(OfflineDirectory.checkpointOf(first))));
         for (int number = 1; number <= directory().layout().highestGroup(); number++) {

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A recovery keeps the history of every folder that is known to belong to the recovered log, and says what it leaves behind. */
 class RecoveredHistoryTest extends FeedStory {
@@ -144,9 +143,6 @@ class RecoveredHistoryTest extends FeedStory {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/history-until-hides-a-recoverys-loss.md",
-            withExceptions = AssertionError.class)
     void soDoesOneThatEndsAtTheClusterTimeOfALostCommit() {
         SimulatedClient client = story.connect();
         story.cluster.server(1).kill();
@@ -161,13 +157,66 @@ class RecoveredHistoryTest extends FeedStory {
                 .isInstanceOf(NotRetainedException.class);
     }
 
-    /** Returns feeds whose calls let the story go on while they wait. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aClusterTimeBeforeTheLossIsWholeAndALaterOneGivesWhatSurvived(int groups) {
+        story = new Scenario(3, 3, groups);
+        SimulatedClient client = story.connect();
+        write(client, 2, 10);
+        long sound = client.hawser().snapshot().time();
+        write(client, 1, 10);
+        story.passMillis(3_000);
+        story.cluster.server(1).kill();
+        story.passMillis(3_000);
+        write(client, 1, 10);
+        long lost = client.hawser().snapshot().time();
+        client.process().kill();
+        Feeds feeds = recoverFromTheFirst();
+        write(story.connect(), 1, 10);
+        HistoryQuery all = HistoryQuery.of("share0");
+
+        assertThat(HistorySearch.run(feeds, all, null, sound)).hasSize(2);
+        assertThat(HistorySearch.run(feeds, all, null, lost, true)).hasSize(3);
+        List<FeedCommit> listed = new ArrayList<>();
+        assertThatThrownBy(() -> HistorySearch.run(feeds, all, sound, lost).forEach(listed::add))
+                .isInstanceOf(NotRetainedException.class);
+        assertThat(listed).hasSize(1);
+    }
+
+    @Test
+    void aTimeOfDayMeetsTheGapThoughTheGroupHasGoneOnAfterItsLoss() {
+        SimulatedClient witness = story.connect();
+        story.passMillis(1_100);
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        List<SimulatedDisk> volumes =
+                servers.stream().map(server -> server.disk().copy()).toList();
+        write(witness, 1, 10);
+        Instant afterTheLost = amidAPause();
+        witness.process().pause(Micros.ofSeconds(15));
+        servers.forEach(server -> server.swapDisk(volumes.get(server.id() - 1)));
+        servers.forEach(SimulatedServer::start);
+        story.passMillis(25_000);
+        witness.process().kill();
+        recover(3);
+        Feeds feeds = reopen();
+
+        assertThatThrownBy(
+                        () -> HistorySearch.run(feeds, HistoryQuery.of("share0").until(afterTheLost))
+                                .forEach(commit -> {}))
+                .isInstanceOf(NotRetainedException.class);
+    }
+
     private Feeds recoverFromTheFirst() {
         recover(1);
+        return reopen();
+    }
+
+    /** Returns feeds whose calls let the story go on while they wait. */
+    private Feeds reopen() {
         story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
         story.passMillis(5_000);
         Feeds real = withTrueClock(story.connect()).hawser().feeds();
-        return new Feeds(real.loop(), real.asker(), real.fetcher(), new Feeds.Waiter() {
+        return new Feeds(real.loop(), real.asker(), real.fetcher(), real.speaks(), new Feeds.Waiter() {
             @Override
             public <T> T await(Supplier<CompletableFuture<T>> question) {
                 return story.await(question.get());

@@ -145,6 +145,7 @@ class TokensTest {
                                 own, 1, 0, 1_000, 0, 1_000, "", List.of(new Claim(share, key, Claim.Mode.WRITE))),
                         isNotPassedOn(ToGroup.QueueForTurn.class)),
                 new Row(new ToGateway.FindTime(1, 0), NEEDS_NO_RIGHT),
+                new Row(new ToGateway.FindEnd(1, 0), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.AskTurnIfDenied(own, 1, 1_000, 1_000), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.EndTurn(admins), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.TimeLeft(admins, 1, 1), NEEDS_NO_RIGHT),

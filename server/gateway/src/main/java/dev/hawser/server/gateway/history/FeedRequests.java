@@ -46,6 +46,9 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
             Pages.read(exchange, layout, read, answer);
         } else if (request instanceof ToGateway.FindTime find) {
             exchange.catalog.read(false, exchange.routes.loop(), answer.after(directory -> findTime(find, directory)));
+        } else if (request instanceof ToGateway.FindEnd find) {
+            long end = exchange.catalog.lineage().pastPossibleLosses(find.time(), exchange.catalog.outcomesFrom());
+            answer.accept(new ToProcess.TimeFound(find.request(), end));
         } else if (request instanceof ToGateway.AskPresent ask) {
             listShares(ask);
         } else if (request instanceof ToGateway.OpenFeed open) {

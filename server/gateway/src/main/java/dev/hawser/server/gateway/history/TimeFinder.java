@@ -71,8 +71,12 @@ record TimeFinder(
             answer.accept(new ToProcess.NotRetained(find.request(), start));
         } else if (!takesTwo && mayHaveLossBetween(laterAfter, time)) {
             answer.accept(new ToProcess.NotRetained(find.request(), time));
+        } else if (time >= start && takesTwo) {
+            // The stores know only where a log ended, and a group may have gone on after its loss.
+            long end = exchange.catalog.lineage().pastKnownLosses(time);
+            answer.accept(new ToProcess.TimeFound(find.request(), end, Math.min(time, laterAfter)));
         } else if (time >= start) {
-            answer.accept(new ToProcess.TimeFound(find.request(), time, takesTwo ? Math.min(time, laterAfter) : time));
+            answer.accept(new ToProcess.TimeFound(find.request(), time));
         } else if (time >= Math.max(wholeAfter, 2) && provenance.restoredAt() > 0) {
             findInQuietAfter(time);
         } else {
