@@ -28,3 +28,5 @@ That point could be moved from the last checkpoint to the end of the history. We
 **For users.** A recovery with a loss closes every share that a torn commit may touch, but its report names only some of those commits.
 
 **Review** of the argument, by a reader who did not write it. It holds only for commits that are older than the history. The expected failure's commit is not, so that case has a fix, which was left for its cost. No wrong answer follows, as the shares stay closed and the report admits the gap.
+
+A later reading looked for a fix within `recover` alone, and found none. The history has the surviving part's id and time, but not the commit's other groups, so nothing tells a torn commit from a whole one. Running stores would have to write that into their blocks.

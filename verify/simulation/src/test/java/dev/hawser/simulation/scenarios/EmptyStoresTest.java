@@ -8,8 +8,10 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster of three stores is full, and is given empty ones. */
 class EmptyStoresTest {
@@ -19,6 +21,18 @@ class EmptyStoresTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aGroupIsAddedOnThemAndTakesShares(boolean byHand) {
+        fillAndAdd(3, byHand);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-full-cluster-needs-three-new-stores.md",
+            withExceptions = AssertionError.class)
+    void twoMakeRoomToo() {
+        fillAndAdd(2, false);
+    }
+
+    private static void fillAndAdd(int stores, boolean byHand) {
         var story = new Scenario(3, 3, 1);
         for (SimulatedServer store : story.cluster.stores()) {
             store.setHeapBytes(HEAP_BYTES);
@@ -36,7 +50,7 @@ class EmptyStoresTest {
             story.passMillis(50);
         }
         assertThat(outcome).asString().contains("FULL");
-        for (int i = 0; i < 3; i++) {
+        for (int i = 0; i < stores; i++) {
             SimulatedServer store = story.cluster.addServer(true, false);
             store.setHeapBytes(HEAP_BYTES);
             store.start();
