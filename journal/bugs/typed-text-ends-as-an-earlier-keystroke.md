@@ -14,6 +14,6 @@ Reports: a tester. Harm: broken promise. State: open.
 
 **Why that was undone.** The tester of the fix started 3,000 calls that each updated one common entry, on a link of 50 ms. One attempt that arrived out of order had all behind it abandoned. After four such waves each call waited for the one before it to end, and 2,500 were refused at their deadline. Without the fix all commit within 2 s. That takes no fault and breaks a promise, so it was the worse bug.
 
-**What is left to try.** The same guard, without counting a miss against a call whose predecessor was abandoned, and with a place on the collection's prefix during the first fetch. Waiting for each answer needs no guard, but allows only one write for each round trip.
+**What is left to try.** The same guard, without counting a miss against a call whose predecessor was abandoned, and with a place on the collection's prefix during the first fetch. The leader must judge that guard before all others: the tester saw an `onlyIf` fail for good, as it was judged before the call that it followed. Waiting for each answer needs no guard, but allows only one write for each round trip.
 
 **Test.** `write-order.test.ts` is expected to fail.

@@ -16,6 +16,8 @@ No rule that refuses less is safe. That the process has once written a field doe
 
 Nor can the library watch which fields a program uses. A spread calls every getter, a proxy cannot be cloned, and the log's program above never touches `hazard` though it knows it. A mark on the data of who wrote a field does not help either: nothing at run time tells one build of a program from the next, and a field that Java wrote may be known or not. So this bug and the rest of [the one about copies](a-typescript-copy-lacks-unknown-fields.md) are two sides of one line, and moving it trades a refusal for a loss.
 
-**Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program. "A program of one version can log the number of a box that it has read" is expected to fail.
+**A clone meets it too.** The tester of the clients' record found that `put(structuredClone(read))` can be refused, against the promise that a clone changes nothing. Of 5,000 random values, 990 were, and each of those held a record with no fields. A clone counts as built, and a built record is taken for an edit only if it keeps some value. An empty one has none, so it looks just like an old program's copy of a neighbour whose fields that program does not know. Sparing it would let that copy through, so it is still refused.
+
+**Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program. "A program of one version can log the number of a box that it has read" and "a clone of a list with an empty record can be put back" are expected to fail.
 
 **Review** of the argument, by a reader who did not write it. It holds: the two programs are the same JavaScript on the same data. Requiring a shape would only refuse both sooner. Where the line runs is a choice. The case of the expected failure committed under 0.4.0, so such a program must change, as the changelog says.

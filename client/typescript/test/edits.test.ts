@@ -598,6 +598,13 @@ describe('without a shape', () => {
     expect(() => local.run(move)).toThrow("'note'");
   });
 
+  // journal/bugs/typescript-without-a-shape-refuses-one-version.md
+  test.fails('a clone of a list with an empty record can be put back', () => {
+    const { local, boxes } = storing({ a: { seals: [{ note: 'cut' }, {}] } });
+
+    local.run((tx) => boxes.put(tx, 'a', structuredClone(boxes.require(tx, 'a'))));
+  });
+
   test('a map with two keys of the same content is refused', () => {
     expect(() =>
       storing({

@@ -90,10 +90,11 @@ test('Java and TypeScript contend for two objects through the kill of their lead
   };
 
   await everyoneCommits(25);
-  const carriers = (await auditor.admin<Status>('status')).groups.filter(
-    (group) => group.shares > 0 && group.commits > 25,
-  );
-  expect(carriers).toHaveLength(2);
+  // A status has no figures of a group that is electing, or whose leader is late to report.
+  let carriers: Status['groups'] = [];
+  const findCarriers = async () =>
+    (await auditor.admin<Status>('status')).groups.filter((group) => group.shares > 0 && group.commits > 25);
+  await expect.poll(async () => (carriers = await findCarriers())).toHaveLength(2);
   await cluster.ask(`kill ${carriers[0]!.leader}`);
   await everyoneCommits(25);
 

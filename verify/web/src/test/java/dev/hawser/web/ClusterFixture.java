@@ -70,8 +70,8 @@ public final class ClusterFixture {
 
     private static void serveReplicated() throws Exception {
         try (var cluster = LocalCluster.start(ClusterPlan.servers(3).groups(6).jvmOptions("-Xmx512m"));
-                Hawser hawser = Hawser.connect(cluster.addresses())) {
-            var contender = new Contender(hawser);
+                Hawser hawser = Hawser.connect(cluster.addresses());
+                var contender = new Contender(hawser)) {
             converse(cluster.addresses(), words -> switch (words[0]) {
                 case "contend" -> contender.start();
                 case "applied" -> contender.applied();

@@ -14,7 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The Java rival in {@code client/test/failover.test.ts}, which makes the same transfers between the same two objects. */
-final class Contender {
+final class Contender implements AutoCloseable {
     private static final int THREADS = 4;
 
     record Account(long balance, long transfers) {}
@@ -56,6 +56,12 @@ final class Contender {
             loop.get();
         }
         return new Totals(transfers.get(), amount.get());
+    }
+
+    /** A test that fails never asks for the totals, and the threads would keep the process alive. */
+    @Override
+    public void close() {
+        threads.shutdownNow();
     }
 
     private void transfer(SharedMap<String, Account> from, SharedMap<String, Account> to) throws InterruptedException {
