@@ -91,6 +91,11 @@ public record Silence(long tickMicros, long probeMicros) {
         return 50 * tickMicros;
     }
 
+    /** Returns how long a question may wait in a store's line, and still be answered before its asker gives up. */
+    public long worthAnsweringMicros() {
+        return patienceMicros() / 2;
+    }
+
     /** Returns when a gateway takes a probe to be held up behind an upload. */
     public long lateProbeMicros() {
         return probeMicros * 3 / 2;

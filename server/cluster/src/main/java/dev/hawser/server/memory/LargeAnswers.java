@@ -131,7 +131,7 @@ public final class LargeAnswers {
         // Unless the oldest go too, a long line would answer only questions that have just been given up.
         waiting.values()
                 .removeIf(question -> now - question.lastAskedMicros > MISSED_REPEATS * silence.resendMicros()
-                        || now - question.firstAskedMicros > silence.patienceMicros() / 2);
+                        || now - question.firstAskedMicros > silence.worthAnsweringMicros());
         forgetArrived();
         Set<Mailbox> fullLanes = new HashSet<>();
         for (Question question : List.copyOf(waiting.keySet())) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange {
     /** One question to the stores. */
     interface Question {
+        /** Returns the number for the next time. A store knows a repeat by the number of its original. */
+        long numberOr(long fresh);
+
         /** Sends it under this number, and returns how long to wait before the next time. */
         long ask(long request);
 
@@ -71,7 +74,7 @@ public final class Exchange {
                 question.giveUp();
                 return;
             }
-            long request = routes.loop().random().nextLong();
+            long request = question.numberOr(routes.loop().random().nextLong());
             requests.add(request);
             byRequest.put(request, this);
             timer = routes.loop().schedule(question.ask(request), this::ask);
@@ -116,13 +119,17 @@ public final class Exchange {
     /** Sends the group's leader a question, which is made from its number, and takes the first answer. */
     public void askLeader(int group, LongFunction<Message> question, Answer<ToHistory> answer) {
         ask(new Question() {
-            /** The leader knows a repeat by its number. */
             private @Nullable Long firstRequest;
 
             @Override
+            public long numberOr(long fresh) {
+                firstRequest = Objects.requireNonNullElse(firstRequest, fresh);
+                return firstRequest;
+            }
+
+            @Override
             public long ask(long request) {
-                firstRequest = Objects.requireNonNullElse(firstRequest, request);
-                routes.send(group, question.apply(firstRequest));
+                routes.send(group, question.apply(request));
                 return routes.silence().resendMicros();
             }
 

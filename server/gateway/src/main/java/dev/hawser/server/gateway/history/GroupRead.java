@@ -42,6 +42,9 @@ final class GroupRead implements Exchange.Question {
     private final ArrayDeque<Integer> unasked = new ArrayDeque<>();
     private final Set<Integer> heard = new TreeSet<>();
 
+    /** By store, the number of the question that it has yet to answer. */
+    private final Map<Integer, Long> unanswered = new TreeMap<>();
+
     /** What the stores have that have no page to send. */
     private final Map<Integer, Coverage> lacking = new TreeMap<>();
 
@@ -129,12 +132,18 @@ final class GroupRead implements Exchange.Question {
     }
 
     @Override
+    public long numberOr(long fresh) {
+        return unasked.isEmpty() ? fresh : unanswered.getOrDefault(unasked.element(), fresh);
+    }
+
+    @Override
     public long ask(long request) {
         Integer store = unasked.poll();
         if (store == null) {
             unasked.addAll(sources());
             return exchange.routes.silence().tickMicros() / (lacking.keySet().containsAll(unasked) ? 1 : 10);
         }
+        unanswered.put(store, request);
         exchange.courier.send(ToHistory.ofStore(store), question.apply(request));
         return exchange.routes.silence().microsOf(PATIENCE_TICKS);
     }
@@ -142,6 +151,7 @@ final class GroupRead implements Exchange.Question {
     @Override
     public boolean take(int store, ToHistory reply) {
         heard.add(store);
+        unanswered.remove(store);
         boolean isHolder = holders().contains(store);
         boolean hasNews =
                 reply instanceof ToHistory.Page page && page.page().through().isAfter(after);

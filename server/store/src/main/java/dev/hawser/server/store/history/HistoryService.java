@@ -71,7 +71,11 @@ public final class HistoryService {
 
     private static final int MAX_REQUESTS = 2 * ConsumerEntry.MAX_COUNT;
 
-    private record Waiting(int server, ToHistory.Read read, long untilMicros) {}
+    private record Waiting(int server, ToHistory.Read read, long untilMicros) {
+        LargeAnswers.Question question() {
+            return new LargeAnswers.Question(ToHistory.ofLane(server, read.lane()), read.request());
+        }
+    }
 
     private interface Work {
         void run() throws IOException;
@@ -97,6 +101,7 @@ public final class HistoryService {
 
     private final Map<Integer, GroupHistory> loadedGroups;
     private final List<Waiting> waiting = new ArrayList<>();
+    private final ReadersLine readers;
     private final LargeAnswers largePages;
     private final Retention retention;
     private final Backfill backfill;
@@ -154,6 +159,7 @@ public final class HistoryService {
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
+        readers = new ReadersLine(loop, silence);
         largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         poll = new HoldingsPoll(loop, paths, catalog, this::send);
@@ -377,13 +383,18 @@ public final class HistoryService {
     }
 
     private void receive(int server, ToHistory message) {
-        if (requests.get() < MAX_REQUESTS) {
+        Runnable work = () -> {
+            // Writing comes first, however many readers there are.
+            backlog.drain();
+            attempt(() -> handle(server, message));
+        };
+        if (message instanceof ToHistory.Read || message instanceof ToHistory.FindTime) {
+            readers.join(server, message, work);
+        } else if (requests.get() < MAX_REQUESTS) {
             requests.incrementAndGet();
             loop.execute(() -> {
                 requests.decrementAndGet();
-                // Writing comes first, however many readers there are.
-                backlog.drain();
-                attempt(() -> handle(server, message));
+                work.run();
             });
         }
     }
@@ -392,7 +403,10 @@ public final class HistoryService {
         if (message instanceof ToHistory.Read read && read.pattern().isEmpty() && tellsCoverage()) {
             send(ToHistory.ofLane(server, read.lane()), lacking(read.request(), historyOf(read.group())));
         } else if (message instanceof ToHistory.Read read) {
-            answer(new Waiting(server, read, loop.nowMicros() + silence.repeatMicros()));
+            var reader = new Waiting(server, read, loop.nowMicros() + silence.repeatMicros());
+            if (!largePages.absorbsRepeat(reader.question())) {
+                answer(reader);
+            }
         } else if (message instanceof ToHistory.FindTime find) {
             GroupHistory history = historyOf(find.group());
             boolean mayBeMended = mayBeFetched(history) || mayBeReplayed(history);
@@ -458,7 +472,8 @@ public final class HistoryService {
 
     private void answer(Waiting reader) throws IOException {
         ToHistory.Read read = reader.read;
-        Mailbox lane = ToHistory.ofLane(reader.server, read.lane());
+        LargeAnswers.Question question = reader.question();
+        Mailbox lane = question.lane();
         GroupHistory history = historyOf(read.group());
         GroupHistory.Run run = history.runs().stream()
                 .filter(some -> !HistoryPosition.after(some.startTime()).isAfter(read.after()))
@@ -466,7 +481,6 @@ public final class HistoryService {
                 // Without a pattern the question is where a new consumer can start, which is after the last hole.
                 .filter(some -> !read.pattern().isEmpty() || some.startTime() == history.wholeAfter())
                 .orElse(null);
-        var question = new LargeAnswers.Question(lane, read.request());
         Runnable retry = () -> attempt(() -> answer(reader));
         HistoryPage page = HistoryPage.empty(read.after());
         List<HistoryPosition> trail = List.of();
