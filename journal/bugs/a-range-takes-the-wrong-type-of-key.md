@@ -1,6 +1,6 @@
 # A range with the wrong record as its key looked empty, and took writes
 
-Reports: a tester. Harm: wrong answer. State: partly fixed.
+Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of a Java service.
 
@@ -20,6 +20,9 @@ A copy still did not hear that the last key of its form had gone, as that may li
 
 **Test.** `KeyTypesTest.aRangeWithBoundsOfAnotherRecordOrOfDatesDoesNotLookEmpty` and those after it up to `norCanItThenBeRead`, and `OpenRangeTest.aCatchUpRemovesAllKeysOfAnotherFormThatHaveGone`. `RefilledRangeTest` draws changes and broken links, and checks every view. It failed without the second fix.
 
-**What is left.** A gateway sends a share whole, and reports nothing, if the identity has no memory left there or the ranges name over four classes of key for one collection. Reads in a refilled map then rightly find no such key, but do not throw. Writes do.
+**Third fix.** A gateway sends a share whole, and reports nothing, if the identity has no memory left there or the ranges name over four classes of key for one collection. The view then gave up its wait, and reads in a refilled map found nothing where they should throw.
+Now the process asks with `AskForms`, and waits on. The gateway searches the share for its next frame, and keeps nothing afterwards (`FormQuestions`). The answer holds for that frame alone. A question about an unavailable share holds no view up.
 
-**For users.** If a gateway has no room to keep a Java program's ranges, reads in a map that has been refilled with another class of key find nothing where they should throw.
+The client could have downloaded the share again instead, or kept the whole collection. Either costs most just where memory is short.
+
+Such a view waits two round trips after each deletion from the map, but only while its range is empty and the map has stray keys. `RefilledRangeTest.alsoIfTheShareIsSentWhole` failed before this fix, and `alsoInEachViewOfAShareThatIsSentWhole` draws changes and broken links for such a share.

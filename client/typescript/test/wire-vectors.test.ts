@@ -299,6 +299,8 @@ test('every message to a gateway has the bytes that Java gives it', () => {
 
 // Only a client that names forms in its `Narrow` is told of them.
 delete vectors.toProcess.forms;
+delete vectors.toProcess.formUse;
+delete vectors.toGateway.askForms;
 
 test("a packet of all Java's messages to a process is read as they were meant", () => {
   expect(decodePacket(unhex(Object.values(vectors.toProcess).join('')))).toEqual(toProcess);

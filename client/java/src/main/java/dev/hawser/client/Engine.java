@@ -214,6 +214,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             shortcuts.onView();
         } else if (message instanceof ToProcess.Forms forms) {
             views.onForms(forms);
+        } else if (message instanceof ToProcess.FormUse use) {
+            views.onFormUse(use);
         } else if (message instanceof ToProcess.Groups groups) {
             views.onGroups(groups);
         } else if (message instanceof ToProcess.Moved moved) {

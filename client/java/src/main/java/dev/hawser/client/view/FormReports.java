@@ -3,16 +3,19 @@ package dev.hawser.client.view;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Keeps the {@linkplain LiveShare#metForms forms in use} as the gateway reports them. Shortcuts bring no reports, and nor does a session
- * before it has been narrowed. If it takes one to tell whether a range may be read, the view waits for it.
+ * before it has been narrowed. If it takes one to tell whether a range may be read, the view waits for it. A gateway that has not kept
+ * the ranges reports nothing by itself, and is asked.
  */
 final class FormReports {
     private record Question(LiveShare share, KeyForm form) {}
@@ -21,7 +24,13 @@ final class FormReports {
     private final Map<LiveShare, ToProcess.Forms> unapplied = new LinkedHashMap<>();
     private final Set<Question> questions = new LinkedHashSet<>();
 
-    /** The first probe after the view began to wait, or 0. A gateway that has no room to narrow a share answers only that. */
+    /** They hold only for the frame under way. */
+    private final Map<Question, Boolean> answers = new LinkedHashMap<>();
+
+    /** All that has been asked since the view began to wait. It is asked again together, or two busy maps could take turns to hold the view. */
+    private final Set<Question> asked = new LinkedHashSet<>();
+
+    /** The probe by whose answer the gateway's word should have come, or 0 if the view does not wait. */
     private long awaitedProbe;
 
     FormReports(Connection connection) {
@@ -38,27 +47,50 @@ final class FormReports {
         unapplied.put(share, report);
     }
 
+    void onAnswer(LiveShare share, ToProcess.FormUse answer) {
+        answers.put(new Question(share, answer.form()), answer.isInUse());
+    }
+
     /** Must be called only for a frame of the main session that ends at the received view, or beyond. */
     void apply(Consumer<LiveShare> onChanged) {
         unapplied.forEach((share, report) -> {
-            if (share.standing != LiveShare.Standing.ASIDE && share.meetFormsIn(report)) {
+            if (share.standing != LiveShare.Standing.ASIDE && share.meetForms(report.inUse(), report.unused())) {
                 onChanged.accept(share);
             }
         });
         questions.removeIf(question -> unapplied.containsKey(question.share));
         unapplied.keySet().removeIf(share -> share.standing != LiveShare.Standing.ASIDE);
+        answers.forEach((question, isInUse) -> {
+            List<KeyForm> form = List.of(question.form);
+            if (question.share.standing != LiveShare.Standing.ASIDE
+                    && questions.remove(question)
+                    && question.share.meetForms(isInUse ? form : List.of(), isInUse ? List.of() : form)) {
+                onChanged.accept(question.share);
+            }
+        });
     }
 
     /** Hears that a frame has been kept, and which probe it answers. */
     void onFrame(long probe) {
-        boolean isOver = awaitedProbe != 0 && probe >= awaitedProbe;
-        questions.removeIf(question -> isOver || !question.share.copy().excusesStraysFrom(question.form));
-        if (questions.isEmpty()) {
+        answers.clear();
+        questions.removeIf(question -> !question.share.copy().excusesStraysFrom(question.form));
+        if (questions.stream().allMatch(question -> question.share.unavailable)) {
             awaitedProbe = 0;
-        } else if (awaitedProbe == 0) {
+            asked.clear();
+        } else if (probe >= awaitedProbe) {
+            if (awaitedProbe != 0) {
+                ask();
+            }
             awaitedProbe = connection.probes().latest() + 1;
             connection.probeEarly();
         }
+    }
+
+    private void ask() {
+        asked.addAll(questions);
+        connection.send(new ToGateway.AskForms(asked.stream()
+                .map(question -> new ToGateway.AskForms.Sought(question.share.handle.id(), question.form))
+                .toList()));
     }
 
     boolean areAwaited() {
@@ -67,10 +99,13 @@ final class FormReports {
 
     void forget(LiveShare share) {
         unapplied.remove(share);
-        questions.removeIf(question -> question.share.equals(share));
+        for (Set<Question> some : List.of(questions, asked, answers.keySet())) {
+            some.removeIf(question -> question.share.equals(share));
+        }
     }
 
     void onSessionLost() {
         unapplied.clear();
+        answers.clear();
     }
 }

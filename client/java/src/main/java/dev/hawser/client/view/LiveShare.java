@@ -13,7 +13,6 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.wire.Section;
-import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -135,10 +134,10 @@ final class LiveShare {
     }
 
     /** Takes the gateway's word for which forms are in use, and tells whether that is news. */
-    boolean meetFormsIn(ToProcess.Forms told) {
+    boolean meetForms(List<KeyForm> inUse, List<KeyForm> unused) {
         Set<KeyForm> before = metForms;
-        metForms = Stream.concat(before.stream(), told.inUse().stream())
-                .filter(form -> !told.unused().contains(form))
+        metForms = Stream.concat(before.stream(), inUse.stream())
+                .filter(form -> !unused.contains(form))
                 .collect(Collectors.toUnmodifiableSet());
         return !metForms.equals(before);
     }

@@ -229,6 +229,13 @@ public final class Views {
         }
     }
 
+    public void onFormUse(ToProcess.FormUse answer) {
+        LiveShare share = byId.get(answer.share());
+        if (share != null) {
+            formReports.onAnswer(share, answer);
+        }
+    }
+
     /** Hears that the frame under way is the main session's, and does not end behind the received view. */
     void stageReportedForms() {
         formReports.apply(share -> {

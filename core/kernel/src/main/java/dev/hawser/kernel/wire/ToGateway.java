@@ -172,6 +172,25 @@ public sealed interface ToGateway extends Message {
         }
     }
 
+    /** Has the next frame bring a {@code FormUse} for each of these, unless the gateway has no room or is still busy with the last such message. */
+    record AskForms(List<Sought> forms) implements ToGateway {
+        /** A form in a share that the frames carry. */
+        public record Sought(int share, KeyForm form) {
+            void write(ByteWriter out) {
+                form.write(out.writeVarint(share));
+            }
+
+            static Sought read(ByteReader in) {
+                return new Sought(in.readInt(), KeyForm.read(in));
+            }
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(243).writeList(forms, Sought::write);
+        }
+    }
+
     /** Takes a share out of the view. Frames already under way may still mention it. */
     record Close(int share) implements ToGateway {
         @Override
@@ -642,6 +661,7 @@ public sealed interface ToGateway extends Message {
             case 121 -> new KeepLease(in.readString(), in.readLong(), in.readBoolean());
             case 173 -> new Narrow(in.readString(), in.readList(KeyRange::read), in.readList(KeyForm::read));
             case 92 -> new Narrow(in.readString(), in.readList(KeyRange::read));
+            case 243 -> new AskForms(in.readList(AskForms.Sought::read));
             case 3 -> new Close(in.readInt());
             case 4 -> new ListShares(in.readInt(), in.readString());
             case 5 -> new Submit(readAttempt.apply(in));

@@ -178,6 +178,15 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Answers {@code AskForms}: whether the share has a key of the form. That holds only for the view of this frame. */
+    record FormUse(int share, KeyForm form, boolean isInUse) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            form.write(out.writeByte(243).writeVarint(share));
+            out.writeBoolean(isInUse);
+        }
+    }
+
     /** Carries some of a packet whose replies are so long that the process would take the wait for silence. Nothing comes between the parts. */
     record PacketPart(boolean isLast, Slice data) implements ToProcess {
         @Override
@@ -560,6 +569,7 @@ public sealed interface ToProcess extends Message {
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
             case 27 -> new Fragment(in.readSlice());
+            case 243 -> new FormUse(in.readInt(), KeyForm.read(in), in.readBoolean());
             case 230 -> new Forms(in.readInt(), in.readList(KeyForm::read), in.readList(KeyForm::read));
             case 42 -> new Progress(in.readVarint(), ResumePoint.read(in));
             case 60 -> new PacketPart(in.readBoolean(), in.readSlice());

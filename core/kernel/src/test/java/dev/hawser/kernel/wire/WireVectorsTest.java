@@ -55,6 +55,7 @@ class WireVectorsTest {
             List.of(new SignedBookmark(new Bookmark(0, -7, 2), 5), new SignedBookmark(new Bookmark(200, 9, TIME), -6));
     private static final List<ResumePoint> POINTS =
             List.of(new ResumePoint(7, List.of(new ResumePoint.Stretch(KEY, 5))));
+    private static final KeyForm DAYS = new KeyForm(KEY, List.of(KeyForm.Part.DATE));
     private static final Problem PROBLEM = new Problem(Problem.Code.TRY_ELSEWHERE, "Å ⚓");
 
     @Test
@@ -109,6 +110,7 @@ class WireVectorsTest {
                         .resuming(POINTS));
         messages.put("bookmarks", new ToGateway.Bookmarks(BOOKMARKS));
         messages.put("open", new ToGateway.Open(1, List.of("yard/A", "Å"), true));
+        messages.put("askForms", new ToGateway.AskForms(List.of(new ToGateway.AskForms.Sought(7, DAYS))));
         messages.put("close", new ToGateway.Close(300));
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));
         messages.put("reopen", new ToGateway.Reopen(7, List.of(2), List.of(300L)));
@@ -255,6 +257,7 @@ class WireVectorsTest {
         messages.put("outOfTouch", new ToProcess.OutOfTouch(List.of("127.0.0.1:7400")));
         messages.put("commitLimit", new ToProcess.CommitLimit(3 << 20));
         messages.put("switched", new ToProcess.Switched(9));
+        messages.put("formUse", new ToProcess.FormUse(7, DAYS, true));
         messages.put("forms", new ToProcess.Forms(7, List.of(new KeyForm(KEY, List.of(KeyForm.Part.DATE))), List.of()));
         messages.put("holdBack", new ToProcess.HoldBack());
         messages.put("askReceipt", new ToProcess.AskReceipt());

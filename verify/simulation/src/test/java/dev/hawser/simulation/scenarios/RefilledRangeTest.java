@@ -25,7 +25,6 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A console has an empty range of days open, while days and names come and go elsewhere in that map. */
 class RefilledRangeTest {
@@ -47,6 +46,49 @@ class RefilledRangeTest {
     @ValueSource(longs = {1, 2})
     void itsReadsThrowInJustThoseViewsInWhichTheMapHasOnlyNames(long seed) {
         story.await(console.hawser().openAsync("share0", Range.of("calls", DAY, DAY.plusDays(1)), Range.of("truth")));
+        assertThatEachViewIsRight(seed);
+    }
+
+    @Test
+    void alsoInEachViewOfAShareThatIsSentWhole() {
+        openSoThatItIsSentWhole();
+        assertThatEachViewIsRight(3);
+    }
+
+    @Test
+    void theViewOfSuchAShareKeepsUpThoughEveryFrameDeletesADay() {
+        openSoThatItIsSentWhole();
+        story.await(office.hawser().runAsync(tx -> set(tx, "Emma", true)));
+        for (int step = 0; step < 400; step++) {
+            LocalDate day = LocalDate.ofEpochDay(step);
+            var unused = office.hawser().runAsync(tx -> {
+                set(tx, day.toString(), false);
+                set(tx, day.plusDays(5).toString(), true);
+            });
+            story.passMillis(5);
+            assertThat(console.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
+        }
+        assertThat(sightOf(console.hawser().snapshot()).threw()).isFalse();
+    }
+
+    @Test
+    void aQuestionAboutAShareWhoseGroupIsLostHoldsNoOtherShareUp() {
+        openSoThatItIsSentWhole();
+        story.await(office.hawser().runAsync(tx -> {
+            set(tx, "1970-01-01", true);
+            set(tx, "Emma", true);
+        }));
+        story.cluster.links().lengthen(console.name(), 200_000);
+        story.passMillis(3_000);
+        story.await(office.hawser().runAsync(tx -> set(tx, "1970-01-01", false)));
+        story.passMillis(150);
+        story.cluster.silenceGroup(story.stage.groupOf("share0"));
+        story.passMillis(8_000);
+
+        assertThat(console.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(2));
+    }
+
+    private void assertThatEachViewIsRight(long seed) {
         List<Sight> sights = new ArrayList<>();
         console.hawser().watch(console.loop(), (now, changes) -> sights.add(sightOf(now)));
 
@@ -74,9 +116,6 @@ class RefilledRangeTest {
 
     /** A gateway keeps no ranges that have five forms for one collection, just as it keeps none for which it has no room. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-range-takes-the-wrong-type-of-key.md",
-            withExceptions = AssertionError.class)
     void alsoIfTheShareIsSentWhole() {
         assertThat(sightAfterARefillOfAWholeShare().threw()).isTrue();
     }
@@ -86,7 +125,7 @@ class RefilledRangeTest {
         assertThat(sightAfterARefillOfAWholeShare().hasOnlyNames()).isTrue();
     }
 
-    private Sight sightAfterARefillOfAWholeShare() {
+    private void openSoThatItIsSentWhole() {
         story.await(console.hawser()
                 .openAsync(
                         "share0",
@@ -97,6 +136,10 @@ class RefilledRangeTest {
                         Range.of("other", DAY.atStartOfDay(), null),
                         Range.of("other", LocalTime.NOON, null),
                         Range.of("other", Instant.EPOCH, null)));
+    }
+
+    private Sight sightAfterARefillOfAWholeShare() {
+        openSoThatItIsSentWhole();
         story.await(office.hawser().runAsync(tx -> set(tx, "1970-01-01", true)));
         story.await(office.hawser().runAsync(tx -> {
             set(tx, "1970-01-01", false);

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.frames;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.LogEntry;
@@ -37,6 +38,7 @@ final class FormCheck implements Piece {
     private int entryEnd;
     private @Nullable Search search;
     private boolean hasNews;
+    private boolean isForOneFrame;
     private boolean done;
 
     FormCheck(int share, RangeFilter filter, ShareWindow window, long view) {
@@ -54,6 +56,13 @@ final class FormCheck implements Piece {
         unsearched = filter.witnesses.values().iterator();
         // If the share leaves the frame meanwhile, the witnesses stay half checked.
         filter.checkedThrough = Capture.NO_COPY;
+    }
+
+    /** Returns a check that no other will follow. */
+    static FormCheck forOneFrame(int share, KeyForm form, ShareWindow window, long view) {
+        var check = new FormCheck(share, new RangeFilter(KeyRanges.NONE.withForms(List.of(form))), window, view);
+        check.isForOneFrame = true;
+        return check;
     }
 
     @Override
@@ -101,8 +110,15 @@ final class FormCheck implements Piece {
     }
 
     /** Returns what the process must be told now, if anything. */
-    ToProcess.@Nullable Forms report() {
-        return done && hasNews ? new ToProcess.Forms(share, formsThatAre(true), formsThatAre(false)) : null;
+    List<ToProcess> report() {
+        if (!done || !hasNews) {
+            return List.of();
+        }
+        return isForOneFrame
+                ? filter.witnesses.values().stream()
+                        .<ToProcess>map(found -> new ToProcess.FormUse(share, found.form, !found.isEmpty()))
+                        .toList()
+                : List.of(new ToProcess.Forms(share, formsThatAre(true), formsThatAre(false)));
     }
 
     private List<KeyForm> formsThatAre(boolean inUse) {

@@ -248,9 +248,8 @@ final class Frame {
         if (section != null && piece instanceof NetChangePiece copy) {
             notePoint(copy, section);
         }
-        ToProcess.Forms forms = piece instanceof FormCheck check ? check.report() : null;
-        if (forms != null) {
-            outlet.send(forms);
+        if (piece instanceof FormCheck check) {
+            check.report().forEach(outlet::send);
         }
         if (piece.isDone()) {
             pieces.remove();

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.wire.ResumePoint;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.hub.ShareWindow;
@@ -26,6 +27,7 @@ final class FrameMaker {
     private boolean spellsOutDoubts;
     private boolean reportsForms;
     private @Nullable Function<String, RangeFilter> filterOf;
+    private @Nullable FormQuestions questions;
 
     /** The consumer is given a time that a frame should reach without waiting for the next beat. */
     FrameMaker(
@@ -54,8 +56,9 @@ final class FrameMaker {
         reportsForms = newestVersion >= ToProcess.Forms.FIRST_VERSION;
     }
 
-    void narrowBy(Function<String, RangeFilter> filters) {
+    void narrowBy(Function<String, RangeFilter> filters, FormQuestions asked) {
         filterOf = filters;
+        questions = asked;
     }
 
     /** Returns the frame that follows the view, or null if none is due or can be made yet. */
@@ -95,6 +98,9 @@ final class FrameMaker {
         if (reportsForms && filterOf != null) {
             addFormChecks(frame, capture, filterOf);
         }
+        if (questions != null) {
+            questions.forNextFrame().forEach(sought -> addAnswer(frame, capture, sought));
+        }
         return joined || hurried || isWorthSending(frame) ? frame : null;
     }
 
@@ -111,6 +117,14 @@ final class FrameMaker {
                                     .isEmpty())) {
                 frame.add(new FormCheck(share.id(), filter, window, frame.view()), window);
             }
+        }
+    }
+
+    private void addAnswer(Frame frame, Capture capture, ToGateway.AskForms.Sought sought) {
+        OpenShare share = open.get(sought.share());
+        ShareWindow window = share == null ? null : windowOf(share, capture, frame.view());
+        if (window != null) {
+            frame.add(FormCheck.forOneFrame(sought.share(), sought.form(), window, frame.view()), window);
         }
     }
 

@@ -125,9 +125,9 @@ public final class FrameStream {
         joins.add(request, shares, views);
     }
 
-    /** Has each section from now on leave out all but the ranges that the function then gives for its share's name. */
-    public void narrowBy(Function<String, RangeFilter> ranges) {
-        maker.narrowBy(ranges);
+    /** Has each section from now on leave out all but the ranges that the function then gives for its share's name. Frames also answer the questions. */
+    public void narrowBy(Function<String, RangeFilter> ranges, FormQuestions questions) {
+        maker.narrowBy(ranges, questions);
         writer.narrowBy(id -> {
             OpenShare share = held.get(id);
             return share == null ? RangeFilter.ALL : ranges.apply(share.entry().name());

@@ -20,6 +20,7 @@ import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
+import dev.hawser.server.gateway.frames.FormQuestions;
 import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
@@ -59,6 +60,7 @@ final class Session implements Caller, Fetches.Reader {
     private final TurnTaker turnTaker;
     private final RoomForShares room;
     private final Narrowings narrowings;
+    private final FormQuestions formQuestions;
     private final LeaseWords leaseWords;
     private final Requests requests;
     private final Origins.OfSession origins;
@@ -96,6 +98,7 @@ final class Session implements Caller, Fetches.Reader {
         this.identity = identity;
         this.room = room;
         this.narrowings = new Narrowings(room.another());
+        this.formQuestions = new FormQuestions(services.requests().newAccount(identity));
         this.leaseWords = new LeaseWords(services.routes(), room.another());
         this.dismiss = dismiss;
         this.identifiedAtMicros = services.routes().loop().nowMicros();
@@ -177,7 +180,9 @@ final class Session implements Caller, Fetches.Reader {
             referrals.onSharesChanged();
         } else if (message instanceof ToGateway.Narrow narrow) {
             narrowings.take(narrow, bytes);
-            frames.narrowBy(narrowings::of);
+            frames.narrowBy(narrowings::of, formQuestions);
+        } else if (message instanceof ToGateway.AskForms ask) {
+            formQuestions.take(ask, bytes);
         } else if (message instanceof ToGateway.SetAside aside) {
             frames.setAside(aside.shares());
         } else if (message instanceof ToGateway.KeepLease keep) {
@@ -407,6 +412,7 @@ final class Session implements Caller, Fetches.Reader {
         frames.close();
         room.giveBack();
         narrowings.close();
+        formQuestions.giveBack();
         leaseWords.close();
         services.turns().endAll(turnTaker);
     }
