@@ -1,10 +1,8 @@
 # A fetch or a lookup of objects that are busy in two groups never ended
 
-Reports: a review. Harm: broken promise. State: partly fixed.
+Reports: a review. Harm: broken promise. State: fixed.
 
 **Found by** looking for siblings of [the starved fetch of a queue](steady-appends-starve-a-fetch-of-the-queue.md).
-
-**For users.** A `fetch` or `find` of objects that change all the time in two groups can fail as unavailable, if one group's leader gets its questions much later than the other's.
 
 **How it showed.** In the simulation, an object in each of two groups was updated 1,000 times a second, with 3 ms between the servers. A fetch of both, and a lookup that found both, failed at the deadline.
 
@@ -12,8 +10,11 @@ Reports: a review. Harm: broken promise. State: partly fixed.
 
 **Fix.** An answer to a repeated question holds through the time that its leader can pledge, which is the stamp of its next batch. Views rest on the same pledge. So the answers of leaders that are asked at about the same moment overlap. No format changes, and older clients gain too.
 
-**What is left.** If one question always arrives several batches later than the other, the answers still never overlap. Closing that takes old versions at the leader, or a pause for the writers. A transaction can read such objects, as it gets a turn.
+**Second fix.** If one question always arrived several batches later than the other, the answers still never overlapped. We had thought that closing this takes old versions at the leader, or a pause for the writers. It takes neither.
 
-**Cost.** None was measured.
+Once a repeat has failed too, the reader names a time that still lies ahead, by one and a half times as much as the last answer was late (`Appointment`). Each leader keeps its question until then. The first batch that is stamped so late takes no new attempts, and the read runs right after it.
+No bytes change. But an earlier leader would set its clock by such a time, so gateways pass it on only from version 10.
 
-**Test.** `ReadingBusyGroupsTest.aFetchEnds` and `soDoesALookup` failed before the fix. `alsoIfOneLeaderAlwaysGetsItsQuestionLate` is expected to fail.
+**Cost.** An appointment is up to 1.8 s ahead, which is about when a late group counts as out of reach. It costs each group two small batches, and its writers no wait. A large fetch of several shares that is repeated for other reasons waits for appointments in vain.
+
+**Test.** `ReadingBusyGroupsTest.aFetchEnds` and `soDoesALookup` failed before the first fix, and `alsoIfOneLeaderAlwaysGetsItsQuestionLate` and `soDoesALookupThen` before the second.

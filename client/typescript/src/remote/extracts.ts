@@ -12,6 +12,8 @@ export const NOTHING = allOf('');
 const MAX_PLACES = 16_384;
 /** A gateway sets memory aside for each request. */
 const MOST_EARLY_REQUESTS = 256;
+/** A gateway takes a time that lies over two seconds ahead for the present. */
+const MOST_NOTICE_MICROS = 1_800_000;
 
 /** What an attempt must know of a share. */
 export interface Place {
@@ -134,6 +136,8 @@ export class Extracts {
   readonly #arrivedEarly: [Need, Incoming<'fetched'> | Error][] = [];
   #newest = 0;
   #isWhollyRenewed = false;
+  /** The time for which everything was last asked again, or 0. */
+  #renewedFor = 0;
 
   /** @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold */
   constructor(
@@ -228,12 +232,18 @@ export class Extracts {
   /**
    * Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are,
    * unless the answers are too large for that. So every second try keeps the newest answers, in the hope that the others have not changed.
+   * Several shares may have several leaders, so further tries then name a time that will come only after each has its question.
    */
   async renew(timeoutMs: number): Promise<boolean> {
     const keeps = this.#isWhollyRenewed;
     this.#isWhollyRenewed = !keeps;
     const former = this.#answered.splice(0);
     this.time = keeps ? former.reduce((newest, [, { since }]) => Math.max(newest, since), 0) : this.#newest;
+    if (!keeps) {
+      const lateMicros = this.#renewedFor && this.#byShare.size > 1 ? Math.max(0, this.time - this.#renewedFor) : 0;
+      this.time += Math.min(Math.floor(1.5 * lateMicros), MOST_NOTICE_MICROS);
+      this.#renewedFor = this.time;
+    }
     this.#byShare.clear();
     const answers = former.map(async ([need, answer]) =>
       keeps && this.#holds(answer) ? answer : this.#ask(need, timeoutMs),

@@ -1,5 +1,6 @@
 package dev.hawser.client.remote;
 
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.ShareDeletedException;
@@ -78,6 +79,9 @@ public final class Extracts {
     private int takenCount;
     private long time;
     private boolean isWhollyRenewed;
+
+    /** The time for which everything was last asked again, or 0. */
+    private long renewedFor;
 
     /**
      * Starts with nothing.
@@ -185,6 +189,7 @@ public final class Extracts {
     /**
      * Asks for everything again, all at once. A leader answers requests that come together from one state, however busy their keys are,
      * unless the answers are too large for that. So every second try keeps the newest answers, in the hope that the others have not changed.
+     * Several shares may have several leaders, so further tries then make an {@link Appointment}.
      */
     Extracts renewed() {
         List<Request> answered = requests.stream()
@@ -195,7 +200,9 @@ public final class Extracts {
                 .mapToLong(extract -> isWhollyRenewed ? extract.since() : extract.through())
                 .max()
                 .orElse(time);
-        var next = new Extracts(fetcher, newest, true, patienceMicros);
+        boolean appoints = !isWhollyRenewed && renewedFor != 0 && handles.size() > 1;
+        var next = new Extracts(fetcher, newest + (appoints ? Appointment.noticeFor(newest - renewedFor) : 0), true, patienceMicros);
+        next.renewedFor = isWhollyRenewed ? renewedFor : next.time;
         next.isWhollyRenewed = !isWhollyRenewed;
         for (Request request : answered) {
             if (isWhollyRenewed && request.get().extract().holdsAt(newest)) {

@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An object in each of two groups is updated all the time, and a process that has neither share open reads both. */
 class ReadingBusyGroupsTest {
@@ -52,15 +51,42 @@ class ReadingBusyGroupsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-read-of-two-busy-groups-starves.md", withExceptions = AssertionError.class)
     void alsoIfOneLeaderAlwaysGetsItsQuestionLate() {
         var fetch = fetch();
-        Set<Long> lost = new HashSet<>();
-        Wiretap.lose(
-                story.cluster,
-                (to, message) ->
-                        message instanceof ToGroup.AskExtract ask && to.number() == 2 && lost.add(ask.request()));
+        loseEachFirstQuestionToGroup2();
         assertThatEachEnds(fetch);
+    }
+
+    @Test
+    void soDoesALookupThen() {
+        loseEachFirstQuestionToGroup2();
+
+        assertThatItEnds(() -> reader.hawser().findAsync("states", "busy"));
+    }
+
+    @Test
+    void suchAFetchIsOfOneMomentIfEachCommitWritesBothAndLeavesTheClockAlone() {
+        var fetch = fetch();
+        loseEachFirstQuestionToGroup2();
+        long began = client.hawser().snapshot().time();
+        int millis = 0;
+        for (int i = 0; i < 2; i++) {
+            var read = fetch.get();
+            for (; !read.isDone(); millis += 4) {
+                var unused = client.hawser().runAsync(tx -> story.shares.forEach(
+                        share -> cranesIn(client.share(share)).update(tx, "a", Update.add("lifts", 1))));
+                story.passMillis(4);
+            }
+            assertThat(read.join().get(0)).isEqualTo(read.join().get(1));
+        }
+        assertThat(client.hawser().snapshot().time() - began).isLessThan(1_000L * (millis + 300));
+    }
+
+    private void loseEachFirstQuestionToGroup2() {
+        Set<Long> lost = new HashSet<>();
+        Wiretap.lose(story.cluster, (to, message) -> to.number() == 2
+                && ((message instanceof ToGroup.AskExtract fetch && lost.add(fetch.request()))
+                        || (message instanceof ToGroup.AskHolders lookup && lost.add(lookup.request()))));
     }
 
     private Supplier<CompletableFuture<? extends List<?>>> fetch() {
@@ -75,6 +101,11 @@ class ReadingBusyGroupsTest {
 
     private void assertThatEachEnds(Supplier<CompletableFuture<? extends List<?>>> reading) {
         for (int i = 0; i < 5; i++) {
+            assertThatItEnds(reading);
+        }
+    }
+
+    private void assertThatItEnds(Supplier<CompletableFuture<? extends List<?>>> reading) {
             var read = reading.get();
             for (int step = 0; step < 1_500 && !read.isDone(); step++) {
                 Writer writer = crowd.all.get(lifts++ % crowd.all.size());
@@ -86,7 +117,6 @@ class ReadingBusyGroupsTest {
                 story.passMillis(1);
             }
             assertThat(read).isCompletedWithValueMatching(cranes -> cranes.size() == 2);
-        }
     }
 
     private static SharedMap<String, Crane> cranesIn(Share share) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.lookup;
 
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.Bookmark;
@@ -55,7 +56,9 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
             return;
         }
         // The leader is asked to reach the time, and nothing that a process sends may advance the cluster's.
-        long time = Math.min(fetch.time(), routes.clock().now());
+        long now = routes.clock().now();
+        boolean mayLieAhead = fetch.latest() && keepsAppointments() && fetch.time() - now <= Appointment.MAX_NOTICE_MICROS;
+        long time = mayLieAhead ? fetch.time() : Math.min(fetch.time(), now);
         askLeader(
                 share.group(),
                 reader,
@@ -82,6 +85,11 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                                         : why);
                     }
                 }));
+    }
+
+    /** Tells whether all leaders wait for a time that lies ahead, and leave their clocks alone. */
+    boolean keepsAppointments() {
+        return catalog.clusterVersion() >= Appointment.FIRST_VERSION;
     }
 
     /** Answers with the entry of a moving share, as it will be after the move if its source no longer serves it. */

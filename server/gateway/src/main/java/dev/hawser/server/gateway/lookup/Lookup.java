@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.lookup;
 
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.wire.Problem;
@@ -130,12 +131,17 @@ public record Lookup(
                                 directory,
                                 index,
                                 sharesByGroup,
-                                Math.max(since, fetches.routes().clock().now()),
+                                nextTime(time, since),
                                 tries + 1);
                     } else {
                         answer.fail(TOO_BUSY);
                     }
                 }));
+    }
+
+    private long nextTime(long askedTime, long since) {
+        long now = Math.max(since, fetches.routes().clock().now());
+        return askedTime == 0 || !fetches.keepsAppointments() ? now : now + Appointment.noticeFor(now - askedTime);
     }
 
     private void take(ToHistory reply, Answer<ToHistory.Holders> result) {

@@ -56,13 +56,14 @@ final class Extractor {
 
     void onAsk(int server, ToGroup.AskExtract ask) {
         Mailbox lane = ToHistory.ofLane(server, ask.lane());
-        if (waiting.large().absorbsRepeat(new LargeAnswers.Question(lane, ask.request()))) {
+        var question = new LargeAnswers.Question(lane, ask.request());
+        if (waiting.large().absorbsRepeat(question)) {
             return;
         }
         if (!ask.latest() && ask.time() <= state.last()) {
             answer(lane, ask, waiting.start(false));
         } else {
-            waiting.afterBatch(ask.time(), () -> answer(lane, ask, waiting.start(ask.latest())));
+            waiting.whenReached(question, ask.time(), ask.latest(), start -> answer(lane, ask, start));
         }
     }
 

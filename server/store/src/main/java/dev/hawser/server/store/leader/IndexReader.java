@@ -85,7 +85,8 @@ final class IndexReader {
 
     void onAsk(int server, ToGroup.AskHolders ask) {
         Mailbox lane = ToHistory.ofLane(server, ask.lane());
-        if (waiting.large().absorbsRepeat(new LargeAnswers.Question(lane, ask.request()))) {
+        var question = new LargeAnswers.Question(lane, ask.request());
+        if (waiting.large().absorbsRepeat(question)) {
             return;
         }
         ValueIndex index = whole(ask.index());
@@ -95,7 +96,7 @@ final class IndexReader {
             context.courier()
                     .send(lane, new ToHistory.Unreadable(ask.request(), isSplit(ask.index()) ? SPLIT : BUILDING));
         } else {
-            waiting.afterBatch(ask.time(), () -> answer(lane, ask, waiting.start(true)));
+            waiting.whenReached(question, ask.time(), true, start -> answer(lane, ask, start));
         }
     }
 

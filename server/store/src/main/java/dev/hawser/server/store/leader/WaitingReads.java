@@ -1,5 +1,10 @@
 package dev.hawser.server.store.leader;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Consumer;
+import dev.hawser.server.peers.ClusterClock;
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.memory.LargeAnswers;
 import dev.hawser.server.peers.ToHistory;
@@ -46,6 +51,7 @@ final class WaitingReads {
     private final LargeAnswers large;
     private Map<LargeAnswers.Question, Wait> waiting = new LinkedHashMap<>();
     private final Map<LargeAnswers.Question, Read> starved = new LinkedHashMap<>();
+    private final Set<LargeAnswers.Question> appointed = new HashSet<>();
 
     WaitingReads(GroupContext context, GroupState state, Batcher batcher) {
         this.context = context;
@@ -60,6 +66,25 @@ final class WaitingReads {
 
     LargeAnswers large() {
         return large;
+    }
+
+    /**
+     * Does what {@link #afterBatch} does. But a time that still lies ahead is an {@link Appointment}, and the read then runs on the state of
+     * just that time.
+     */
+    void whenReached(LargeAnswers.Question question, long time, boolean isLatest, Consumer<Start> read) {
+        if (time <= Math.max(state.last(), context.clock().running() + ClusterClock.MAX_HEADROOM_MICROS)) {
+            afterBatch(time, () -> read.accept(start(isLatest)));
+        } else if (!batcher.isFull() && appointed.size() < MAX_WAITING && appointed.add(question)) {
+            // It starts now, so that it need not wait for the attempts that are prepared in the meantime.
+            afterBatch(0, () -> {
+                Start start = start(isLatest);
+                batcher.appoint(time, unused -> {
+                    appointed.remove(question);
+                    read.accept(start);
+                });
+            });
+        }
     }
 
     /** Runs the read once a batch has been applied that was proposed after this call, and that has reached the time. */
