@@ -1,6 +1,5 @@
 package dev.hawser.client.remote;
 
-import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.ShareDeletedException;
@@ -9,6 +8,7 @@ import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
@@ -201,7 +201,8 @@ public final class Extracts {
                 .max()
                 .orElse(time);
         boolean appoints = !isWhollyRenewed && renewedFor != 0 && handles.size() > 1;
-        var next = new Extracts(fetcher, newest + (appoints ? Appointment.noticeFor(newest - renewedFor) : 0), true, patienceMicros);
+        var next = new Extracts(
+                fetcher, newest + (appoints ? Appointment.noticeFor(newest - renewedFor) : 0), true, patienceMicros);
         next.renewedFor = isWhollyRenewed ? renewedFor : next.time;
         next.isWhollyRenewed = !isWhollyRenewed;
         for (Request request : answered) {

@@ -73,8 +73,9 @@ class ReadingBusyGroupsTest {
         for (int i = 0; i < 2; i++) {
             var read = fetch.get();
             for (; !read.isDone(); millis += 4) {
-                var unused = client.hawser().runAsync(tx -> story.shares.forEach(
-                        share -> cranesIn(client.share(share)).update(tx, "a", Update.add("lifts", 1))));
+                var unused = client.hawser()
+                        .runAsync(tx -> story.shares.forEach(
+                                share -> cranesIn(client.share(share)).update(tx, "a", Update.add("lifts", 1))));
                 story.passMillis(4);
             }
             assertThat(read.join().get(0)).isEqualTo(read.join().get(1));
@@ -84,9 +85,11 @@ class ReadingBusyGroupsTest {
 
     private void loseEachFirstQuestionToGroup2() {
         Set<Long> lost = new HashSet<>();
-        Wiretap.lose(story.cluster, (to, message) -> to.number() == 2
-                && ((message instanceof ToGroup.AskExtract fetch && lost.add(fetch.request()))
-                        || (message instanceof ToGroup.AskHolders lookup && lost.add(lookup.request()))));
+        Wiretap.lose(
+                story.cluster,
+                (to, message) -> to.number() == 2
+                        && ((message instanceof ToGroup.AskExtract fetch && lost.add(fetch.request()))
+                                || (message instanceof ToGroup.AskHolders lookup && lost.add(lookup.request()))));
     }
 
     private Supplier<CompletableFuture<? extends List<?>>> fetch() {
@@ -106,17 +109,17 @@ class ReadingBusyGroupsTest {
     }
 
     private void assertThatItEnds(Supplier<CompletableFuture<? extends List<?>>> reading) {
-            var read = reading.get();
-            for (int step = 0; step < 1_500 && !read.isDone(); step++) {
-                Writer writer = crowd.all.get(lifts++ % crowd.all.size());
-                for (String share : story.shares) {
-                    var unused = writer.client
-                            .hawser()
-                            .runAsync(tx -> cranesIn(writer.share(share)).update(tx, "a", Update.add("lifts", 1)));
-                }
-                story.passMillis(1);
+        var read = reading.get();
+        for (int step = 0; step < 1_500 && !read.isDone(); step++) {
+            Writer writer = crowd.all.get(lifts++ % crowd.all.size());
+            for (String share : story.shares) {
+                var unused = writer.client
+                        .hawser()
+                        .runAsync(tx -> cranesIn(writer.share(share)).update(tx, "a", Update.add("lifts", 1)));
             }
-            assertThat(read).isCompletedWithValueMatching(cranes -> cranes.size() == 2);
+            story.passMillis(1);
+        }
+        assertThat(read).isCompletedWithValueMatching(cranes -> cranes.size() == 2);
     }
 
     private static SharedMap<String, Crane> cranesIn(Share share) {

@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.lookup;
 
-import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
@@ -57,7 +57,8 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
         }
         // The leader is asked to reach the time, and nothing that a process sends may advance the cluster's.
         long now = routes.clock().now();
-        boolean mayLieAhead = fetch.latest() && keepsAppointments() && fetch.time() - now <= Appointment.MAX_NOTICE_MICROS;
+        boolean mayLieAhead =
+                fetch.latest() && keepsAppointments() && fetch.time() - now <= Appointment.MAX_NOTICE_MICROS;
         long time = mayLieAhead ? fetch.time() : Math.min(fetch.time(), now);
         askLeader(
                 share.group(),

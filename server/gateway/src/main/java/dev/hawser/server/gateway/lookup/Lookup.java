@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.lookup;
 
-import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -127,12 +127,7 @@ public record Lookup(
                     if (replies.stream().allMatch(reply -> reply.through() >= since)) {
                         finish(directory, index, replies, since);
                     } else if (tries < MAX_TRIES) {
-                        ask(
-                                directory,
-                                index,
-                                sharesByGroup,
-                                nextTime(time, since),
-                                tries + 1);
+                        ask(directory, index, sharesByGroup, nextTime(time, since), tries + 1);
                     } else {
                         answer.fail(TOO_BUSY);
                     }

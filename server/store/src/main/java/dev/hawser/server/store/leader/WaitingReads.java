@@ -1,19 +1,19 @@
 package dev.hawser.server.store.leader;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Consumer;
-import dev.hawser.server.peers.ClusterClock;
-import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.server.memory.LargeAnswers;
+import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.safety.Prepared;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
