@@ -14,6 +14,7 @@ import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
@@ -21,6 +22,7 @@ import dev.hawser.kernel.wire.ToGateway.Acknowledge;
 import dev.hawser.kernel.wire.ToGateway.Admin;
 import dev.hawser.kernel.wire.ToGateway.Adopt;
 import dev.hawser.kernel.wire.ToGateway.AskExcerpt;
+import dev.hawser.kernel.wire.ToGateway.AskForms;
 import dev.hawser.kernel.wire.ToGateway.AskPresent;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.kernel.wire.ToGateway.AskTurnIfDenied;
@@ -103,6 +105,7 @@ final class LargestRequests {
                             Submit.class,
                             AskTurn.class,
                             Narrow.class,
+                            AskForms.class,
                             AskExcerpt.class,
                             Have.class,
                             Close.class,
@@ -189,6 +192,13 @@ final class LargestRequests {
                 new Row(10, ToProcess.Present.class, ask -> new AskPresent(ask.number, "*", 0)),
                 new Row(2, ToProcess.Pulse.class, LargestRequests::askTurn),
                 new Row(4, ToProcess.Pulse.class, ask -> new Narrow(NAMES.get(ask.number), RANGES)),
+                new Row(
+                        4,
+                        ToProcess.Pulse.class,
+                        ask -> new AskForms(RANGES.stream()
+                                .map(range ->
+                                        new AskForms.Sought(ask.shares.get(0), new KeyForm(range.from(), List.of())))
+                                .toList())),
                 new Row(10, ToProcess.Excerpt.class, ask -> new AskExcerpt(0)),
                 new Row(10, ToProcess.Pulse.class, ask -> new SetAside(ask.shares)),
                 new Row(1, ToProcess.Goodbye.class, ask -> new Leave()),

@@ -152,6 +152,7 @@ class TokensTest {
                 new Row(new ToGateway.Waited(admins, 1), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Acknowledge(own, new Acknowledgement.HeardThrough(time)), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Narrow(SHARE, List.of(KeyRange.ORDINARY)), NEEDS_NO_RIGHT),
+                new Row(new ToGateway.AskForms(List.of()), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Close(share), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.SetAside(List.of(share)), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Have(time), NEEDS_NO_RIGHT),

@@ -182,7 +182,9 @@ final class Session implements Caller, Fetches.Reader {
             narrowings.take(narrow, bytes);
             frames.narrowBy(narrowings::of, formQuestions);
         } else if (message instanceof ToGateway.AskForms ask) {
+            ByteReader.require(!shortcut, "only a main session is told of forms");
             formQuestions.take(ask, bytes);
+            frames.narrowBy(narrowings::of, formQuestions);
         } else if (message instanceof ToGateway.SetAside aside) {
             frames.setAside(aside.shares());
         } else if (message instanceof ToGateway.KeepLease keep) {
