@@ -3,6 +3,7 @@ package dev.hawser.cli.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.kernel.values.CollectionKey;
@@ -283,11 +284,12 @@ class CsvTest {
             } catch (IllegalArgumentException bad) {
                 throw new IllegalArgumentException("line " + line.number() + ": " + bad.getMessage(), bad);
             }
-            lines.add(JsonEntry.toJson(
+            JsonNode shown = JsonEntry.toJson(
                     entry.share(),
                     Objects.requireNonNull(entry.key()),
                     entry.object(),
-                    new TypedJson(Reference::generation)));
+                    new TypedJson(Reference::generation));
+            lines.add(assertDoesNotThrow(() -> JsonLines.JSON.readTree(shown.toString())));
         });
         return lines;
     }

@@ -34,14 +34,15 @@ final class RawSession implements RawLink.Receiver {
         awaited = new CountDownLatch(answers + 1);
     }
 
-    /** Returns the classes of all that it has heard, and any problems and consumers. The gateway may hang up at any point. */
+    /** Returns the classes of all that it has heard, and any problems and consumers. The gateway may hang up at any point after the dial. */
     Set<Object> say(
             RawLink.Dialer dialer,
             String gateway,
             ToGateway.Hello hello,
             Function<ToProcess.Welcome, Stream<ToGateway>> messages)
-            throws InterruptedException {
-        try (RawLink out = dialer.dial(gateway, this)) {
+            throws IOException, InterruptedException {
+        RawLink out = dialer.dial(gateway, this);
+        try (out) {
             out.send(hello.encode());
             out.flush();
             for (Iterator<ToGateway> next = messages.apply(welcome.join()).iterator(); next.hasNext(); ) {

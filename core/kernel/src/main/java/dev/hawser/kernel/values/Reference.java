@@ -54,14 +54,29 @@ public record Reference(String share, long generation, Key key) {
 
     private static byte @Nullable [] replaceInParts(
             Tag tag, Slice value, UnaryOperator<Reference> replacement, int depth) {
-        List<byte[]> parts = new ArrayList<>();
-        boolean hasChanged = false;
-        for (Slice part : Values.toParts(tag, value)) {
-            boolean isFieldName = tag == Tag.RECORD && parts.size() % 2 == 0;
+        Slice payload = tag.payload(value);
+        ByteWriter changed = null;
+        int count = 0;
+        for (ByteReader in = payload.reader(); in.hasMore(); count++) {
+            int bytesBefore = payload.length() - in.remaining();
+            Slice part = in.readSlice();
+            boolean isFieldName = tag == Tag.RECORD && count % 2 == 0;
             byte[] replaced = isFieldName ? null : replaceIn(part, replacement, depth + 1);
-            parts.add(replaced == null ? Values.copy(part) : replaced);
-            hasChanged |= replaced != null;
+            if (changed == null && replaced != null) {
+                changed = tag.start(payload.length()).writeRaw(payload.array(), payload.offset(), bytesBefore);
+            }
+            if (changed != null) {
+                changed.writeSlice(replaced == null ? part : Slice.of(replaced));
+            }
         }
-        return hasChanged ? Values.ofUnsortedParts(tag, parts) : null;
+        if (changed == null || tag == Tag.LIST) {
+            return changed == null ? null : changed.toArray();
+        }
+        ByteReader.require(tag == Tag.SET || count % 2 == 0, "half of a pair is missing");
+        List<byte[]> parts = new ArrayList<>(count);
+        for (ByteReader in = tag.payload(changed.toSlice()).reader(); in.hasMore(); ) {
+            parts.add(in.readBytes());
+        }
+        return Values.ofUnsortedParts(tag, parts);
     }
 }

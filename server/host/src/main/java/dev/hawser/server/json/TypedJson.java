@@ -1,12 +1,11 @@
 package dev.hawser.server.json;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
@@ -29,12 +28,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Turns stored objects and keys into JSON and back. A kind of value that JSON lacks is an object with one member, such as {@code $instant}.
@@ -52,6 +48,9 @@ public final class TypedJson {
     /** A map takes three levels of JSON, and the library reads a thousand. */
     public static final int MAX_DEPTH = 200;
 
+    /** A list that takes more is far too long for a key, and is refused before it is split. */
+    private static final int MAX_TUPLE_BYTES = 16 * Key.MAX_BYTES;
+
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
     private static final DateTimeFormatter WITH_OFFSET = new DateTimeFormatterBuilder()
             .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -66,15 +65,21 @@ public final class TypedJson {
         this.generations = generations;
     }
 
-    /** Shows an object. One that would not come back with the same bytes, as no client would have written it, is shown as those. */
+    /**
+     * Shows an object, as a node that can be written but not looked into. One that would not come back with the same bytes, as no client would
+     * have written it, is shown as those.
+     */
     public JsonNode ofObject(byte[] object) {
         try {
-            List<ObjectNode> references = new ArrayList<>(0);
+            List<Reference> references = new ArrayList<>(0);
             Slice plain = Fields.find(object, "");
-            JsonNode json = ofValue(plain != null ? plain : Slice.of(Tag.RECORD.with(object)), 0, references);
-            if (Arrays.equals(toObject(json), object)) {
-                replaceGenerations(references);
-                return json;
+            Slice value = plain != null ? plain : Slice.of(Tag.RECORD.with(object));
+            JsonNode json = print(value, reference -> {
+                references.add(reference);
+                return placeOf(reference).put("generation", reference.generation());
+            });
+            if (!Tag.NULL.marks(value) && Arrays.equals(toObject(json), object)) {
+                return references.isEmpty() ? json : print(value, withGenerations(references));
             }
         } catch (MalformedException | IllegalArgumentException unreadable) {
             // It is shown as bytes.
@@ -88,32 +93,34 @@ public final class TypedJson {
     }
 
     /** Dead references that differ only in their generations must still differ, as they may be keys of one map. */
-    private void replaceGenerations(List<ObjectNode> references) {
+    private Function<Reference, ObjectNode> withGenerations(List<Reference> references) {
         Map<Reference, Long> marks = new HashMap<>();
         Map<Reference, Long> lastMarks = new HashMap<>();
         // In this order, references that have been imported get the marks that they have.
-        references.sort(
-                Comparator.comparingLong(json -> -json.path("generation").asLong()));
-        for (ObjectNode json : references) {
-            Reference reference = toReference(json);
-            long generation = generations.applyAsLong(reference);
-            if (generation == DELETED_GENERATION) {
-                generation = marks.computeIfAbsent(
-                        reference,
-                        dead -> lastMarks.merge(
-                                new Reference(dead.share(), 0, dead.key()),
-                                DELETED_GENERATION,
-                                (last, first) -> last - 1));
-                json.put("generation", generation).put("deleted", true);
-            }
-            if (generation == DELETED_GENERATION || generation == CURRENT_GENERATION) {
-                json.remove("generation");
+        references.sort(Comparator.comparingLong(reference -> -reference.generation()));
+        for (Reference reference : references) {
+            if (generations.applyAsLong(reference) == DELETED_GENERATION && !marks.containsKey(reference)) {
+                var place = new Reference(reference.share(), 0, reference.key());
+                marks.put(reference, lastMarks.merge(place, DELETED_GENERATION, (last, first) -> last - 1));
             }
         }
+        return reference -> {
+            ObjectNode json = placeOf(reference);
+            Long mark = marks.get(reference);
+            if (mark != null) {
+                return (mark == DELETED_GENERATION ? json : json.put("generation", mark)).put("deleted", true);
+            }
+            return generations.applyAsLong(reference) == CURRENT_GENERATION
+                    ? json
+                    : json.put("generation", reference.generation());
+        };
     }
 
-    private static JsonNode ofValue(Slice value, int depth, List<ObjectNode> references) {
-        ByteReader.require(depth < MAX_DEPTH, "a value is nested too deeply");
+    private static JsonNode print(Slice value, Function<Reference, ObjectNode> show) {
+        return JsonOutline.ofText(ValuePrinter.textOf(value, leaf -> ofLeaf(leaf, show)));
+    }
+
+    private static JsonNode ofLeaf(Slice value, Function<Reference, ObjectNode> show) {
         Tag tag = Tag.of(value);
         return switch (tag) {
             case NULL -> NODES.nullNode();
@@ -126,26 +133,9 @@ public final class TypedJson {
             case INSTANT -> typed("$instant", Values.toInstant(value));
             case DURATION -> typed("$duration", Values.toDuration(value));
             case DECIMAL -> typed("$decimal", Values.text(tag.payload(value)));
-            case REF -> ofReference(Reference.decode(value), references);
-            case LIST, SET, MAP, RECORD -> ofParts(tag, Values.toParts(tag, value), depth + 1, references);
+            case REF -> NODES.objectNode().set("$ref", show.apply(Reference.decode(value)));
+            case LIST, SET, MAP, RECORD -> throw new IllegalStateException("a " + tag + " has parts");
         };
-    }
-
-    private static JsonNode ofParts(Tag tag, List<Slice> parts, int depth, List<ObjectNode> references) {
-        if (tag == Tag.RECORD) {
-            ObjectNode record = NODES.objectNode();
-            for (int i = 0; i < parts.size(); i += 2) {
-                record.set(Values.text(parts.get(i)), ofValue(parts.get(i + 1), depth, references));
-            }
-            return typeOf(record) == null ? record : NODES.objectNode().set("$record", record);
-        }
-        ArrayNode elements = NODES.arrayNode();
-        ArrayNode target = elements;
-        for (int i = 0; i < parts.size(); i++) {
-            target = tag == Tag.MAP && i % 2 == 0 ? elements.addArray() : target;
-            target.add(ofValue(parts.get(i), depth, references));
-        }
-        return tag == Tag.LIST ? elements : NODES.objectNode().set(tag == Tag.SET ? "$set" : "$map", elements);
     }
 
     /** Many readers of JSON would round a larger number. */
@@ -161,15 +151,13 @@ public final class TypedJson {
                 : typed("$float", number);
     }
 
-    private static JsonNode ofReference(Reference reference, List<ObjectNode> references) {
+    private static ObjectNode placeOf(Reference reference) {
         CollectionKey map = CollectionKey.owning(reference.key());
         if (map == null) {
             throw new MalformedException("a reference names no map");
         }
         ObjectNode json = NODES.objectNode().put("share", reference.share()).put("collection", map.name());
-        json.set("key", ofKey(map.entryOf(reference.key())));
-        references.add(json.put("generation", reference.generation()));
-        return NODES.objectNode().set("$ref", json);
+        return json.set("key", ofKey(map.entryOf(reference.key())));
     }
 
     /** Takes what {@link KeyType#decode} gives. */
@@ -192,57 +180,28 @@ public final class TypedJson {
 
     public static byte[] toObject(JsonNode json) {
         require(!json.isNull(), "a whole value cannot be null. Delete the entry, or leave it out");
-        byte[] object = "$object".equals(typeOf(json))
-                ? Base64.getDecoder().decode(textIn(json, "$object"))
-                : asObject(toValue(json));
+        byte[] object = ValueEncoder.toObject(json);
         try {
             Fields.check(object, false);
         } catch (MalformedException breach) {
             throw new IllegalArgumentException(
-                    object.length > Fields.MAX_OBJECT_BYTES ? "the value takes more than 1 MiB" : breach.getMessage(),
-                    breach);
+                    object.length > Fields.MAX_OBJECT_BYTES ? ValueEncoder.TOO_LARGE : breach.getMessage(), breach);
         }
         return object;
     }
 
-    private static byte[] asObject(byte[] value) {
-        byte[] fields = Arrays.copyOfRange(value, 1, value.length);
-        return Tag.RECORD.marks(Slice.of(value)) && Fields.find(fields, "") == null ? fields : Fields.of("", value);
-    }
-
     public static byte[] toValue(JsonNode json) {
-        String type = typeOf(json);
-        if (type != null) {
-            return toTyped(type, json);
-        } else if (json.isIntegralNumber()) {
-            return json.canConvertToLong() ? Values.ofLong(json.longValue()) : Values.ofDecimal(json.decimalValue());
-        }
-        return switch (json.getNodeType()) {
-            case STRING -> Values.ofString(json.textValue());
-            case BOOLEAN -> Values.ofBoolean(json.booleanValue());
-            case NUMBER -> {
-                require(
-                        Double.isFinite(json.doubleValue()),
-                        "a number is too large for a float. Write it as {\"$decimal\": \"...\"}");
-                yield Values.ofDouble(json.doubleValue());
-            }
-            case ARRAY -> toElements(Tag.LIST, json);
-            case OBJECT -> toRecord(json);
-            default -> Values.NULL;
-        };
+        return ValueEncoder.toValue(json);
     }
 
-    /** The field that names a sealed type's record may be that record's only one. */
-    private static @Nullable String typeOf(JsonNode json) {
-        String name = json.isObject() && json.size() == 1 ? json.fieldNames().next() : "";
-        return name.startsWith("$") && !name.equals("$type") ? name : null;
+    /** Tells whether an object with only this member is no record. The field that names a sealed type's record may be its only one. */
+    static boolean namesAType(String member) {
+        return member.startsWith("$") && !member.equals("$type");
     }
 
-    private static byte[] toTyped(String type, JsonNode json) {
+    /** Encodes a value that has a type, and no parts. */
+    static byte[] toTyped(String type, JsonNode json) {
         return switch (type) {
-            case "$set" -> toElements(Tag.SET, json.get(type));
-            case "$map" -> toElements(Tag.MAP, json.get(type));
-            case "$record" -> toRecord(json.get(type));
             case "$ref" -> toReference(json.get(type)).encode();
             case "$integer" -> parsed(json, type, "42", text -> Values.ofLong(Long.parseLong(text)));
             case "$float" -> parsed(json, type, "NaN", text -> Values.ofDouble(Double.parseDouble(text)));
@@ -286,32 +245,6 @@ public final class TypedJson {
         }
     }
 
-    private static byte[] toElements(Tag tag, JsonNode array) {
-        require(array.isArray(), "$set and $map take an array");
-        List<byte[]> parts = new ArrayList<>();
-        Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-        for (JsonNode element : array) {
-            if (tag == Tag.MAP) {
-                require(element.isArray() && element.size() == 2, "$map takes pairs, as in [[key, value]]");
-                element.forEach(half -> parts.add(toValue(half)));
-                require(keys.add(parts.get(parts.size() - 2)), "two pairs of a $map have the same key");
-            } else {
-                parts.add(toValue(element));
-            }
-        }
-        return Values.ofUnsortedParts(tag, parts);
-    }
-
-    private static byte[] toRecord(JsonNode record) {
-        require(record.isObject(), "$record takes an object");
-        List<byte[]> parts = new ArrayList<>(2 * record.size());
-        for (Map.Entry<String, JsonNode> field : record.properties()) {
-            parts.add(Values.utf8(field.getKey()));
-            parts.add(toValue(field.getValue()));
-        }
-        return Values.ofUnsortedParts(Tag.RECORD, parts);
-    }
-
     private static Reference toReference(JsonNode json) {
         requireOnly(json, List.of("share", "collection", "key", "generation", "deleted"));
         long generation = json.has("generation") ? toLong(json.get("generation")) : CURRENT_GENERATION;
@@ -326,11 +259,17 @@ public final class TypedJson {
 
     /** Returns what {@link KeyType#encode} takes. */
     public static Object toKey(JsonNode json) {
-        return json.isArray() ? json.valueStream().map(TypedJson::toKeyPart).toList() : toKeyPart(json);
+        Slice value = Slice.of(toValue(json));
+        if (!Tag.LIST.marks(value)) {
+            return toKeyPart(value);
+        }
+        require(value.length() <= MAX_TUPLE_BYTES, "a key may take " + Key.MAX_BYTES + " bytes at most");
+        return Values.toParts(Tag.LIST, value).stream()
+                .map(TypedJson::toKeyPart)
+                .toList();
     }
 
-    private static Object toKeyPart(JsonNode json) {
-        Slice value = Slice.of(toValue(json));
+    private static Object toKeyPart(Slice value) {
         return switch (Tag.of(value)) {
             case STRING -> Values.toString(value);
             case INTEGER -> Values.toLong(value);

@@ -1,28 +1,18 @@
 package dev.hawser.server.host.http;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.server.json.JsonOutline;
 import dev.hawser.server.json.TypedJson;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a request says in its query or its body. Each flaw is an {@link IllegalArgumentException} that is worded for the caller. */
 record Arguments(ObjectNode members) {
-    private static final ObjectMapper JSON = JsonMapper.builder()
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .build();
-
     static Arguments ofQuery(QueryStringDecoder address) {
         // The decoder would put U+FFFD in place of other bytes, and so name another key.
         byte[] bytes = QueryStringDecoder.decodeComponent(address.rawQuery(), StandardCharsets.ISO_8859_1)
@@ -41,17 +31,6 @@ record Arguments(ObjectNode members) {
     static Arguments of(JsonNode json) {
         TypedJson.require(json.isObject(), "the body, and each condition and write in it, must be a JSON object");
         return new Arguments((ObjectNode) json);
-    }
-
-    static JsonNode parse(byte[] json) {
-        try {
-            return JSON.readTree(json);
-        } catch (IOException unreadable) {
-            String flaw = unreadable instanceof JsonProcessingException known
-                    ? known.getOriginalMessage()
-                    : unreadable.getMessage();
-            throw new IllegalArgumentException("this is not JSON: " + flaw, unreadable);
-        }
     }
 
     /** Refuses all other names, since a misspelt condition must not be taken for none. */
@@ -86,7 +65,7 @@ record Arguments(ObjectNode members) {
             return members.get(name);
         }
         TypedJson.require(!has(name), "give either \"%s\" or \"%sJson\"".formatted(name, name));
-        JsonNode value = parse(text(name + "Json").getBytes(StandardCharsets.UTF_8));
+        JsonNode value = JsonOutline.parseValue(text(name + "Json").getBytes(StandardCharsets.UTF_8));
         TypedJson.require(!value.isMissingNode(), '"' + name + "Json\" is empty");
         return value;
     }

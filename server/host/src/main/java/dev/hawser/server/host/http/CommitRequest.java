@@ -20,6 +20,7 @@ import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -33,11 +34,15 @@ final class CommitRequest {
 
     private static final int MAX_WRITES = 10_000;
 
+    /** What each copy of a write takes beyond its value. */
+    private static final int BYTES_PER_WRITE = 160;
+
     private record Step(String share, BiConsumer<ShareWriter, GuardedPuts> action) {}
 
     private final TransactionOptions options;
     private final List<Step> steps = new ArrayList<>();
     private final List<JsonEntry> written = new ArrayList<>();
+    private final IdentityHashMap<JsonEntry, byte[]> objects = new IdentityHashMap<>();
     private final NamedShares shares = new NamedShares();
 
     CommitRequest(Arguments body) {
@@ -51,13 +56,22 @@ final class CommitRequest {
         addAll("writes", writes, this::addWrite);
     }
 
-    CompletableFuture<Answer> run(HawserClient hawser) {
+    CompletableFuture<Answer> run(HawserClient hawser, HttpRoom.Claim claim) {
+        // Writes can take more room than their text. They count as the largest body at most, which must fit beside
+        // small requests.
+        long bytes = written.stream()
+                .mapToLong(entry -> entry.object().length + BYTES_PER_WRITE)
+                .sum();
+        claim.hold(Math.max(claim.heldBytes(), HttpApi.COPIES_OF_A_BODY * Math.min(bytes, HttpApi.MAX_BODY_BYTES)));
         return shares.findAll(hawser)
-                .thenCompose(found -> {
-                    var puts =
-                            new GuardedPuts(written.stream().map(this::objectOf).toList());
-                    return hawser.runAsync(options, tx -> takeSteps(tx, puts));
-                })
+                .thenComposeAsync(
+                        found -> {
+                            written.forEach(entry -> objects.put(entry, shares.withGenerations(entry.object())));
+                            var puts = new GuardedPuts(
+                                    written.stream().map(this::objectOf).toList());
+                            return hawser.runAsync(options, tx -> takeSteps(tx, puts));
+                        },
+                        claim)
                 .thenApply(Answer::of);
     }
 
@@ -159,7 +173,7 @@ final class CommitRequest {
     }
 
     private byte[] objectOf(JsonEntry entry) {
-        return shares.withGenerations(entry.object());
+        return Objects.requireNonNull(objects.get(entry));
     }
 
     private void add(JsonEntry entry, Consumer<ShareWriter> step) {

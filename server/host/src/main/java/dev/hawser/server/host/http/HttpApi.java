@@ -1,5 +1,7 @@
 package dev.hawser.server.host.http;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.AccessDeniedException;
 import dev.hawser.ConnectionState;
 import dev.hawser.client.ClientSettings;
@@ -9,6 +11,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.ClientExecutors;
 import dev.hawser.net.NettyLoop;
+import dev.hawser.server.json.JsonOutline;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -52,6 +55,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     public static final String PREFIX = "/v1/";
     public static final int MAX_BODY_BYTES = 4 << 20;
 
+    private static final ObjectMapper JSON = new ObjectMapper();
     private static final Executor WORKERS = ClientExecutors.forWork();
 
     private static final Duration DEADLINE = Duration.ofSeconds(10);
@@ -59,7 +63,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     private static final int MAX_PARAMETERS = 100;
 
     /** Until its answer, a commit is held as its body, as its writes, and as the message that has those. */
-    private static final int COPIES_OF_A_BODY = 3;
+    static final int COPIES_OF_A_BODY = 3;
 
     private final NettyLoop lane;
     private final Function<Link, Link.Listener> acceptor;
@@ -141,7 +145,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                                                 route,
                                                 body == null
                                                         ? Arguments.ofQuery(address)
-                                                        : Arguments.of(Arguments.parse(body)),
+                                                        : Arguments.of(JsonOutline.parse(body)),
                                                 lastEventId),
                         claim)
                 .whenComplete((answer, failure) -> {
@@ -186,7 +190,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private static Answer description() {
         try (InputStream file = Objects.requireNonNull(HttpApi.class.getResourceAsStream("openapi.json"))) {
-            return Answer.ok(Arguments.of(Arguments.parse(file.readAllBytes())).members());
+            return Answer.ok(JSON.readValue(file, ObjectNode.class));
         } catch (IOException unreadable) {
             throw new UncheckedIOException(unreadable);
         }

@@ -1,17 +1,14 @@
 package dev.hawser.server.host.http;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +16,8 @@ import org.jspecify.annotations.Nullable;
  * place names it, or if the request carries it on unchanged, as in a move. A record that goes as a whole, with none in its place, loses nothing.
  */
 final class LostFields {
-    private record Field(String name, ByteBuffer value) {}
-
     private final List<byte[]> sent;
-    private @Nullable Map<Field, Integer> sentCounts;
+    private @Nullable PartList sentFields;
 
     LostFields(List<byte[]> sent) {
         this.sent = sent;
@@ -31,17 +26,19 @@ final class LostFields {
     /** Returns the name of a field that would be lost if the object replaced the stored one, or null if there is none. */
     @Nullable
     String firstOf(byte[] stored, byte[] object) {
-        List<Field> unnamed = new ArrayList<>();
-        findUnnamed(List.of(valueOf(stored)), List.of(valueOf(object)), 0, unnamed);
-        if (unnamed.isEmpty()) {
+        PartList old = valuesOf(List.of(stored));
+        PartList fresh = valuesOf(List.of(object));
+        PartList unnamed = PartList.ofFieldsIn(old.array());
+        findUnnamed(old, fresh, 0, unnamed);
+        if (unnamed.size() == 0) {
             return null;
         }
-        Map<Field, Integer> before = count(List.of(stored));
-        Map<Field, Integer> after = count(List.of(object));
-        for (Field field : unnamed) {
-            int left = after.getOrDefault(field, 0);
-            if (left < before.getOrDefault(field, 0) && timesSent(field) == left) {
-                return field.name();
+        PartList before = allFieldsIn(old);
+        PartList after = allFieldsIn(fresh);
+        for (int i = 0; i < unnamed.size(); i++) {
+            int left = after.count(unnamed, i);
+            if (left < before.count(unnamed, i) && sentFields().count(unnamed, i) == left) {
+                return Values.text(unnamed.name(i));
             }
         }
         return null;
@@ -53,8 +50,8 @@ final class LostFields {
 
     /** Tells whether there is a record below the object's own fields. */
     static boolean hasNestedRecord(byte[] object) {
-        List<Slice> level = new Level(List.of(valueOf(object))).below();
-        for (int depth = 0; !level.isEmpty() && depth < TypedJson.MAX_DEPTH; depth++) {
+        PartList level = new Level(valuesOf(List.of(object))).below();
+        for (int depth = 0; level.size() > 0 && depth < TypedJson.MAX_DEPTH; depth++) {
             var parts = new Level(level);
             if (parts.records > 0) {
                 return true;
@@ -64,105 +61,111 @@ final class LostFields {
         return false;
     }
 
-    private static void findUnnamed(List<Slice> stored, List<Slice> fresh, int depth, List<Field> unnamed) {
-        if (stored.isEmpty() || fresh.isEmpty() || depth == TypedJson.MAX_DEPTH) {
+    private static void findUnnamed(PartList stored, PartList fresh, int depth, PartList unnamed) {
+        if (stored.size() == 0 || fresh.size() == 0 || depth == TypedJson.MAX_DEPTH) {
             return;
         }
-        var before = new Level(without(stored, fresh));
-        var after = new Level(without(fresh, stored));
-        before.fields.forEach((name, values) -> {
-            List<Slice> successors = after.fields.getOrDefault(name, List.of());
+        var before = new Level(stored.sort().without(fresh.sort()));
+        var after = new Level(fresh.without(stored));
+        before.fields.sort();
+        after.fields.sort();
+        for (int next = 0; next < before.fields.size(); ) {
+            Slice name = before.fields.name(next);
+            PartList fields = before.fields.named(name);
+            PartList successors = after.fields.named(name);
             if (successors.size() < after.records) {
-                without(values, successors).stream()
-                        .filter(value -> !Tag.NULL.marks(value))
-                        .forEach(value -> unnamed.add(new Field(name, bytesOf(value))));
+                unnamed.addAll(fields.without(successors), value -> !Tag.NULL.marks(value));
             }
-            findUnnamed(values, successors, depth + 1, unnamed);
-        });
+            findUnnamed(fields.values(), successors.values(), depth + 1, unnamed);
+            next += fields.size();
+        }
         findUnnamed(before.elements, after.elements, depth + 1, unnamed);
     }
 
-    private synchronized int timesSent(Field field) {
-        if (sentCounts == null) {
-            sentCounts = count(sent);
+    private synchronized PartList sentFields() {
+        if (sentFields == null) {
+            sentFields = allFieldsIn(valuesOf(sent));
         }
-        return sentCounts.getOrDefault(field, 0);
+        return sentFields;
     }
 
-    /** Counts the objects' fields at every depth. */
-    private static Map<Field, Integer> count(List<byte[]> objects) {
-        Map<Field, Integer> counts = new HashMap<>();
-        List<Slice> level = objects.stream().map(LostFields::valueOf).toList();
-        for (int depth = 0; !level.isEmpty() && depth < TypedJson.MAX_DEPTH; depth++) {
+    /** Returns the fields at every depth, sorted. */
+    private static PartList allFieldsIn(PartList values) {
+        PartList all = PartList.ofFieldsIn(values.array());
+        PartList level = values;
+        for (int depth = 0; level.size() > 0 && depth < TypedJson.MAX_DEPTH; depth++) {
             var parts = new Level(level);
-            parts.fields.forEach((name, values) ->
-                    values.forEach(value -> counts.merge(new Field(name, bytesOf(value)), 1, Integer::sum)));
+            all.addAll(parts.fields, value -> true);
             level = parts.below();
         }
-        return counts;
+        return all.sort();
     }
 
-    /** Each of the others cancels one equal value. */
-    private static List<Slice> without(List<Slice> values, List<Slice> others) {
-        Map<ByteBuffer, Integer> counts = new HashMap<>();
-        others.forEach(other -> counts.merge(bytesOf(other), 1, Integer::sum));
-        List<Slice> rest = new ArrayList<>();
-        for (Slice value : values) {
-            if (counts.merge(bytesOf(value), -1, Integer::sum) < 0) {
-                rest.add(value);
-            }
+    private static PartList valuesOf(List<byte[]> objects) {
+        var out = new ByteWriter(
+                objects.stream().mapToInt(object -> object.length + Long.BYTES).sum());
+        for (byte[] object : objects) {
+            Slice plain = Fields.find(object, "");
+            out.writeSlice(plain != null ? plain : Slice.of(Tag.RECORD.with(object)));
         }
-        return rest;
-    }
-
-    private static ByteBuffer bytesOf(Slice value) {
-        return ByteBuffer.wrap(value.array(), value.offset(), value.length());
-    }
-
-    private static Slice valueOf(byte[] object) {
-        Slice plain = Fields.find(object, "");
-        return plain != null ? plain : Slice.of(Tag.RECORD.with(object));
+        PartList values = PartList.ofValuesIn(out.array());
+        for (ByteReader in = out.toSlice().reader(); in.hasMore(); in.skipBytes()) {
+            values.add(in.position());
+        }
+        return values;
     }
 
     /** The parts of all values that stand in one place, such as the elements of a list. */
     private static final class Level {
-        final Map<String, List<Slice>> fields = new LinkedHashMap<>();
-        final List<Slice> elements = new ArrayList<>();
+        final PartList fields;
+        final PartList elements;
         int records;
 
-        Level(List<Slice> values) {
-            for (Slice value : values) {
-                try {
-                    add(value);
-                } catch (MalformedException unreadable) {
-                    // No program can read a field in it.
+        Level(PartList values) {
+            fields = PartList.ofFieldsIn(values.array());
+            elements = PartList.ofValuesIn(values.array());
+            for (int i = 0; i < values.size(); i++) {
+                Slice value = values.value(i);
+                records += Tag.RECORD.marks(value) ? 1 : 0;
+                if (hasParts(value) && isReadable(value)) {
+                    add(Tag.of(value), value);
                 }
             }
         }
 
-        private void add(Slice value) {
-            if (Tag.RECORD.marks(value)) {
-                records++;
-                List<Slice> parts = Values.toParts(Tag.RECORD, value);
-                for (int i = 0; i < parts.size(); i += 2) {
-                    fields.computeIfAbsent(Values.text(parts.get(i)), name -> new ArrayList<>(1))
-                            .add(parts.get(i + 1));
+        private void add(Tag tag, Slice value) {
+            for (ByteReader in = tag.payload(value).reader(); in.hasMore(); ) {
+                int offset = in.position();
+                Slice part = in.readSlice();
+                if (tag == Tag.RECORD) {
+                    fields.add(offset);
+                    in.skipBytes();
+                } else if (hasParts(part)) {
+                    elements.add(offset);
                 }
-            } else if (hasParts(value)) {
-                Values.toParts(Tag.of(value), value).stream()
-                        .filter(Level::hasParts)
-                        .forEach(elements::add);
             }
+        }
+
+        /** No program can read a field in a value that is not. */
+        private static boolean isReadable(Slice value) {
+            Tag tag = Tag.of(value);
+            int parts = 0;
+            try {
+                for (ByteReader in = tag.payload(value).reader(); in.hasMore(); in.skipBytes()) {
+                    parts++;
+                }
+            } catch (MalformedException unreadable) {
+                return false;
+            }
+            return tag == Tag.LIST || tag == Tag.SET || parts % 2 == 0;
         }
 
         private static boolean hasParts(Slice value) {
             return Tag.RECORD.marks(value) || Tag.LIST.marks(value) || Tag.SET.marks(value) || Tag.MAP.marks(value);
         }
 
-        List<Slice> below() {
-            List<Slice> all = new ArrayList<>(elements);
-            fields.values().forEach(all::addAll);
-            return all;
+        PartList below() {
+            return fields.values().addAll(elements, value -> true);
         }
     }
 }

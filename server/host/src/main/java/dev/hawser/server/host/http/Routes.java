@@ -24,7 +24,7 @@ record Routes(HawserClient hawser, Caller caller) {
             case "GET /v1/id" ->
                 CompletableFuture.completedFuture(Answer.ok(
                         Answer.object().put("id", hawser.newTransactionId().toString())));
-            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser);
+            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser, caller.claim());
             case "POST /v1/resolve" ->
                 hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id")))
                         .thenApply(Answer::of);
