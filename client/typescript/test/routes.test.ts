@@ -266,6 +266,39 @@ test('if most gateways stay silent after a cut, the process takes the one that h
   expect([connection.isUp, present()]).toEqual([true, others[3]]);
 });
 
+test.each([1, 2])('after an outage, a lost hello does not take all the patience (%d gateways)', async (count) => {
+  const hosts = HOSTS.slice(0, count);
+  const { connection, links, frozen, refusing } = await start(hosts);
+  hosts.forEach((host) => refusing.add(host));
+  await pass(60_000);
+  refusing.clear();
+  hosts.forEach((host) => frozen.add(host));
+  await pass(1100);
+  frozen.clear();
+  expect(links.filter((link) => link.isOpen && link.packets.length === 1)).toHaveLength(1);
+
+  await pass(1600);
+  expect(connection.isUp).toBe(true);
+  expect(links.filter((link) => link.isOpen)).toHaveLength(1);
+});
+
+test('a hello that is always slow is overtaken only once', async () => {
+  const { connection, links, first, frozen, refusing } = await start(['a:1']);
+  const namesShares = (link: Link) => link.packets[0]!.length === first.packets[0]!.length;
+  refusing.add('a:1');
+  await pass(60_000);
+  refusing.clear();
+  vi.spyOn(frozen, 'has').mockImplementation(() => namesShares(links.at(-1)!));
+  await pass(2800);
+  const dials = links.length;
+  expect(links.slice(-3).map(namesShares)).toEqual([true, false, true]);
+
+  await pass(4000);
+  expect(links).toHaveLength(dials);
+  expect(links.at(-1)!.isOpen).toBe(true);
+  expect(connection.isUp).toBe(false);
+});
+
 test('a refusal says how every gateway has failed since the last welcome', async () => {
   const { connection, frozen, refusing, links } = await start(['a:1', 'b:1']);
   frozen.add('a:1');

@@ -23,6 +23,7 @@ export class Addresses {
   #failures = 0;
   #refusals = 0;
   #isRanked = false;
+  #wasOvertaken = false;
   #firstToAnswer: string | undefined;
 
   constructor(urls: readonly string[]) {
@@ -80,6 +81,14 @@ export class Addresses {
 
   get wasLastUnanswered(): boolean {
     return this.#unanswered > 0;
+  }
+
+  /**
+   * Whether dials may truly need their patience, and so must be left alone. A second handshake may be too much for a slow link, and a
+   * candidate's empty hello may overtake a full one every time.
+   */
+  get mayDialsBeSlow(): boolean {
+    return this.wasLastUnanswered || this.#wasOvertaken;
   }
 
   get hasBeenRefused(): boolean {
@@ -155,6 +164,11 @@ export class Addresses {
     this.#unanswered++;
   }
 
+  /** Notes that a dial was given up because a candidate was welcomed first. */
+  onOvertaken(): void {
+    this.#wasOvertaken = true;
+  }
+
   onAnswered(): void {
     this.#unanswered = 0;
   }
@@ -168,6 +182,7 @@ export class Addresses {
 
   onWelcomed(): void {
     this.#firstToAnswer = undefined;
+    this.#wasOvertaken = false;
     this.#refusals = 0;
     this.onAnswered();
   }

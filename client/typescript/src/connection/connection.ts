@@ -310,6 +310,7 @@ export class Connection {
   #switchTo(url: string, why: string, wasAsked: boolean): void {
     if (wasAsked) this.listener.onMovingAsAsked();
     this.#silentTicks = 0;
+    if (!this.isUp) this.#addresses.onOvertaken();
     this.#addresses.turnTo(this.#addresses.chooseAfterAnswerOf(url));
     this.#addresses.onAnswered();
     this.#abandon({ code: 'unavailable', text: `Left gateway ${this.#session?.url}, as ${why}.` }, 0);
@@ -412,6 +413,8 @@ export class Connection {
       this.#chooser.onManySilent(session);
     } else if (session && this.#addresses.firstToAnswer !== undefined) {
       this.#chooser.onAnotherHasAnswered(session, this.#addresses.firstToAnswer);
+    } else if (session && !this.#addresses.mayDialsBeSlow && session.silentTicks % DEAD_LINK_TICKS === 0) {
+      this.#chooser.onHelloMayBeLost(session, session.silentTicks / DEAD_LINK_TICKS - 1);
     }
     this.#farSide.tick(DEAD_LINK_TICKS + this.#dialTicks());
     this.#updateState();

@@ -143,6 +143,12 @@ export class RouteChooser {
     if (present.silentTicks === 2 && present.url !== url) this.#begin('noWelcome', [url]);
   }
 
+  /** A server that loses power does not close its links. So a patient dial gets a candidate whenever an impatient one would have ended. */
+  onHelloMayBeLost(present: Session, askedBefore: number): void {
+    const urls = [...this.addresses.allBut(present.url), present.url];
+    this.#begin('noWelcome', [urls[askedBefore % urls.length]!]);
+  }
+
   onOutOfTouch(hosts: readonly string[]): void {
     this.#outOfTouch = this.addresses.known(hosts);
     if (this.#outOfTouch.length > 0) return;

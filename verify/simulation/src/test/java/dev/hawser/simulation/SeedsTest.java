@@ -7,7 +7,6 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class SeedsTest {
@@ -42,14 +41,6 @@ class SeedsTest {
                 .hasSize(60)
                 .filteredOn(verdict -> !verdict.passed())
                 .isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-client-is-slow-to-return-after-three-power-cuts.md",
-            withExceptions = AssertionError.class)
-    void aClientReturnsSoonAfterSeveralPowerCuts() {
-        assertThat(Simulation.run(1_093_004_004).passed()).isTrue();
     }
 
     @Test

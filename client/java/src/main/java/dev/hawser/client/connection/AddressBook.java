@@ -34,6 +34,7 @@ final class AddressBook {
     private int refusals;
     private int unanswered;
     private boolean isRanked;
+    private boolean wasOvertaken;
 
     /** The gateway that was the first to end a silence, until the next welcome. */
     private @Nullable String firstToAnswer;
@@ -129,6 +130,19 @@ final class AddressBook {
         return unanswered > 0;
     }
 
+    /** Notes that a dial was given up because a candidate was welcomed first. */
+    void onOvertaken() {
+        wasOvertaken = true;
+    }
+
+    /**
+     * Tells whether dials may truly need their patience, and so must be left alone. A second handshake may be too much for a slow link, and
+     * a candidate's empty hello may overtake a full one every time.
+     */
+    boolean mayDialsBeSlow() {
+        return wasLastUnanswered() || wasOvertaken;
+    }
+
     void onAnswered() {
         unanswered = 0;
     }
@@ -201,6 +215,7 @@ final class AddressBook {
     void onWelcomed() {
         leadingElsewhere.clear();
         firstToAnswer = null;
+        wasOvertaken = false;
         refusals = 0;
         onAnswered();
     }

@@ -200,6 +200,9 @@ public final class Connection {
     void switchTo(String address, String reason) {
         if (session != null) {
             health.onSignOfLife();
+            if (!session.isWelcomed()) {
+                addresses().onOvertaken();
+            }
             String chosen = addresses().chooseAfterAnswerOf(address);
             addresses().onAnswered();
             leaveFor(session, chosen, reason);
@@ -408,6 +411,8 @@ public final class Connection {
                 chooser.onAnotherHasAnswered();
             } else if (addresses().hasBeenRefused() && !addresses().isGiven(session.address())) {
                 chooser.onLearnedIsSilent();
+            } else if (!addresses().mayDialsBeSlow()) {
+                chooser.onHelloMayBeLost();
             }
             chooser.tick();
         }

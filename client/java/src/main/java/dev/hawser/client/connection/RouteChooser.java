@@ -30,7 +30,7 @@ final class RouteChooser {
     private enum Reason {
         /** The fault may be the network's or the process's own. A welcome that overtakes the silent gateway shows that it is not. */
         SILENCE("it does not answer, and another does"),
-        /** The dial meets with silence, as others have before it, or at an address that was only learned. */
+        /** The dial meets with silence, as others have before it, or at an address that was only learned, or for long. */
         NO_WELCOME("it does not welcome the process, and another does"),
         /** The gateway may be the one that is cut off. If the group is down, no candidate gets ready, and nobody moves. */
         SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
@@ -126,6 +126,15 @@ final class RouteChooser {
             begin(
                     Reason.NO_WELCOME,
                     others().stream().filter(other -> other.equals(answered)).toList());
+        }
+    }
+
+    /** A server that loses power does not close its links. So a patient dial gets a candidate whenever an impatient one would have ended. */
+    void onHelloMayBeLost() {
+        if (present.ageTicks() % tuning.deadTicks() == 0) {
+            List<String> all = connection.addresses().all();
+            int askedBefore = present.ageTicks() / tuning.deadTicks() - 1;
+            begin(Reason.NO_WELCOME, List.of(all.get(askedBefore % all.size())));
         }
     }
 
