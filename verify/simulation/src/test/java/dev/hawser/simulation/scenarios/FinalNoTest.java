@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AbortReason;
+import dev.hawser.Conflict;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
@@ -79,7 +80,7 @@ class FinalNoTest {
 
     @Test
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
-        Outcome.Aborted<?> aborted = abortWhileEachFirstNoIsLost();
+        Outcome.Aborted<?> aborted = abortWhileEachNoDiesWithItsLeader();
 
         assertThat(aborted.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
         assertThat(aborted.attempts()).as("it has asked twice for the key").isEqualTo(3);
@@ -98,6 +99,7 @@ class FinalNoTest {
                         .runAsync(tx ->
                                 weigher.share(YARD).map("gone", Box.class).update(tx, "a", Update.set("weightKg", 1))));
         story.passMillis(100);
+        story.leaderOf(YARD).kill();
         mend.run();
 
         assertThat(calls)
@@ -111,18 +113,41 @@ class FinalNoTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-repeated-no-names-no-key.md", withExceptions = AssertionError.class)
     void alsoIfTheFirstNoToEachAttemptIs() {
-        assertThat(abortWhileEachFirstNoIsLost().conflict()).isNotNull();
-    }
-
-    private Outcome.Aborted<?> abortWhileEachFirstNoIsLost() {
         Set<AttemptId> lost = new HashSet<>();
         Wiretap.lose(
                 story.cluster, (to, message) -> message instanceof ToLane.Voted voted && lost.add(voted.attempt()));
-        return (Outcome.Aborted<?>) story.await(weigher.hawser()
+
+        var aborted = (Outcome.Aborted<?>) story.await(exceedABound());
+
+        assertThat(aborted.conflict()).isNotNull().extracting(Conflict::key).hasToString("free");
+        assertAbortedAtOnce(aborted, AbortReason.OUT_OF_BOUNDS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-repeated-no-names-no-key.md", withExceptions = AssertionError.class)
+    void alsoIfEachNoDiesWithItsLeader() {
+        assertThat(abortWhileEachNoDiesWithItsLeader().conflict()).isNotNull();
+    }
+
+    private Outcome.Aborted<?> abortWhileEachNoDiesWithItsLeader() {
+        Set<AttemptId> lost = new HashSet<>();
+        Wiretap.lose(story.cluster, (to, message) -> {
+            boolean isFirst = message instanceof ToLane.Voted voted && lost.add(voted.attempt());
+            if (isFirst) {
+                var leader = story.leaderOf(YARD);
+                story.cluster.timeline().after(1, leader::kill);
+                story.cluster.timeline().after(1_000, leader::start);
+            }
+            return isFirst;
+        });
+        return (Outcome.Aborted<?>) story.await(exceedABound());
+    }
+
+    private CompletableFuture<? extends Outcome<?>> exceedABound() {
+        return weigher.hawser()
                 .runAsync(
-                        tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6)));
+                        tx -> weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6));
     }
 
     @Test

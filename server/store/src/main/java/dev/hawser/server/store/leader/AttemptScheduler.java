@@ -51,6 +51,7 @@ final class AttemptScheduler implements Bundles.Host {
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final VoteRoutes voteRoutes;
+    private final RecentNoes recentNoes = new RecentNoes();
 
     /** It is sparse, so that a look-up seldom passes another request, which has long left the cache. */
     private final Map<AttemptId, Request> unanswered = new HashMap<>(16, 0.25f);
@@ -180,7 +181,7 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     private ToLane.Voted voted(AttemptId id, Vote vote) {
-        return new ToLane.Voted(id, context.group(), vote, oldestStoreSet());
+        return new ToLane.Voted(id, context.group(), recentNoes.completed(id, vote), oldestStoreSet());
     }
 
     private void turnBack(Mailbox lane, AttemptId id, Denial.Reason reason) {
@@ -410,6 +411,7 @@ final class AttemptScheduler implements Bundles.Host {
             }
         }
         if (vote instanceof Vote.No no) {
+            recentNoes.note(request.id, no.denial());
             hotObjects.lost(no.denial());
             if (request.onLoss != null && no.denial().reason().isRival()) {
                 request.onLoss.run();
