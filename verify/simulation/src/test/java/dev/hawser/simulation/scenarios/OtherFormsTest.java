@@ -117,6 +117,18 @@ class OtherFormsTest {
     }
 
     @Test
+    void soDoesOneThatANewLeaderRepeatsWithoutItsKey() {
+        story.await(charge("A", 5, ""));
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
+        var call = raiseIf(5);
+        story.passMillis(100);
+        story.leaderOf("share0").kill();
+        mend.run();
+
+        assertThat(story.await(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
     void otherGroupsAreNotToldTheObject() {
         story.await(charge("A", 1, ""));
         var ballots = Wiretap.keep(story.cluster, (to, message) -> {
