@@ -414,3 +414,16 @@ test('words on leases also go to the gateways that the present one does not hear
   await pass(10);
   expect(hearing()).toEqual([first.host]);
 });
+
+// journal/bugs/a-split-ends-a-lease-behind-mapped-ports.md
+test.fails('they do so too if the process knows the gateways under other addresses', async () => {
+  const { connection, links, first, others, lacking } = await start(HOSTS, [1], false);
+  for (const host of HOSTS) lacking.add(host);
+  const advertised = others.map((host) => host.replace(':1', ':7400'));
+  first.say(naming(OUT_OF_TOUCH, advertised));
+  for (let words = 0; words < 40; words++) {
+    connection.send({ kind: 'keepLease', share: 'crane', token: 7n, ends: false });
+    await pass(260);
+  }
+  expect(links.filter((link) => link.isOpen && hasSent(link, KEEP_LEASE))).toHaveLength(HOSTS.length);
+});

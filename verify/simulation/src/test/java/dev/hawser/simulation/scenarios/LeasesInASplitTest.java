@@ -14,6 +14,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The servers fall into two sides, each with a group's leader and a gateway. */
 class LeasesInASplitTest {
@@ -71,6 +72,53 @@ class LeasesInASplitTest {
         story.passMillis(3_500);
 
         assertThat(isHeld(story, standby, "share1")).isFalse();
+    }
+
+    /** Its only open share is on the small side, which draws it there. */
+    @Test
+    void aHolderThatChangesSidesKeepsItsLeaseOnTheSideThatItLeft() {
+        var story = new Scenario(Shape.plain(1, 3, 2).withGatewaysOnStores());
+        story.connect();
+        SimulatedClient holder =
+                story.cluster.connect(story.cluster.newClient(0, List.of(story.leaderOf("share1"))), List.of("share0"));
+        story.await(holder.findRemote("share1"));
+        Lease<String> lease = holder.hawser().lease(cranes(holder, "share1"), "QC1", Duration.ofSeconds(2));
+        assertThat(story.await(holder.hawser().runAsync(tx -> lease.acquire(tx, "holder"))))
+                .isInstanceOf(Outcome.Committed.class);
+        story.passMillis(6_000);
+
+        Runnable heal = cutOff(story, story.leaderOf("share0"));
+        story.passMillis(25_000);
+        heal.run();
+        story.passMillis(10_000);
+
+        assertThat(heldIn(story)).containsExactly("share1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-split-draws-clients-to-the-side-that-cannot-commit.md",
+            withExceptions = AssertionError.class)
+    void aProcessThatReachesBothSidesCommitsOnTheLargeOne() {
+        var story = new Scenario(Shape.plain(1, 3, 2).withGatewaysOnStores());
+        story.connect();
+        SimulatedServer alone = story.leaderOf("share0");
+        SimulatedClient writer = story.cluster.connect(story.cluster.newClient(0, List.of(alone)), story.shares);
+        SimulatedClient witness =
+                story.cluster.connect(story.cluster.newClient(0, List.of(story.leaderOf("share1"))), story.shares);
+
+        cutOff(story, alone);
+        story.passMillis(20_000);
+
+        if (!(write(story, witness) instanceof Outcome.Committed)) {
+            throw new IllegalStateException("The large side does not commit.");
+        }
+        assertThat(write(story, writer)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    private static Object write(Scenario story, SimulatedClient client) {
+        return story.await(
+                client.hawser().runAsync(tx -> cranes(client, "share1").put(tx, "QC2", "idle")));
     }
 
     private static SimulatedClient holderAt(Scenario story, SimulatedServer gateway, boolean opensShares) {
