@@ -189,7 +189,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
 | [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
-| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | partly fixed |
+| [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
@@ -260,7 +260,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`hawser get` exits with 0 after a full disk has cut its output short](get-hides-a-full-disk.md) | none | wrong answer | fixed |
 | [After a lossy recovery, `history` hides the changes before it](history-hides-what-survived-a-recovery.md) | none | wrong answer | fixed |
 | [`history` finds nothing for a UUID key in capitals](history-misses-a-uuid-key-in-capitals.md) | 51 | wrong answer | fixed |
-| [`history --until` says that nothing changed in the span that a recovery has lost](history-until-hides-a-recoverys-loss.md) | history-until-hides-a-recoverys-loss | wrong answer | partly fixed |
+| [`history --until` says that nothing changed in the span that a recovery has lost](history-until-hides-a-recoverys-loss.md) | history-until-hides-a-recoverys-loss | wrong answer | fixed |
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
@@ -364,6 +364,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
 | [A burst of clients passes for a failed disk](a-crowd-of-clients-stops-the-replicas-for-good.md) | none | hang | fixed |
+| [A crowd of consumers gets no page for minutes](a-crowd-of-consumers-gets-no-page.md) | none | hang | fixed |
 | [A cut scatters processes over gateways that lack their shares](a-cut-scatters-processes.md) | K11 | hang | fixed |
 | [A delete does nothing while its answers are cut off](a-delete-waits-for-its-answers.md) | K36 | hang | no bug |
 | [A badly connected gateway confirms no write, or stops the views at the others](a-far-gateway-hangs-and-stops-views.md) | none | hang | fixed |
@@ -422,7 +423,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
-| [A client is slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | open |
+| [A client was slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | fixed |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
@@ -444,6 +445,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A full cluster cannot use the empty stores that it is given](a-full-cluster-cannot-use-empty-stores.md) | none | broken promise | fixed |
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [After a rolling restart of a full cluster, every `find` fails](a-full-cluster-loses-find-at-a-restart.md) | none | broken promise | fixed |
+| [A full cluster stays full if it gets fewer new stores than it has replicas](a-full-cluster-needs-three-new-stores.md) | none | broken promise | open |
 | [A gateway says that it is ready while it refuses commits for lack of stores](a-gateway-is-ready-while-it-refuses-commits.md) | the simulation | broken promise | fixed |
 | [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
@@ -476,7 +478,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
 | [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
-| [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | partly fixed |
+| [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | fixed |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
 | [A recovery forgets a drain](a-recovery-forgets-a-drain.md) | none | broken promise | fixed |
