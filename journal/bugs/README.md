@@ -85,6 +85,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
+| [An HTTP commit drops a field that another of its entries also has](an-http-batch-drops-a-field-that-a-neighbour-has.md) | none | lost data | open |
 | [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
@@ -505,6 +506,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
+| [An uneven split draws clients to the side that cannot commit](a-split-draws-clients-to-the-side-that-cannot-commit.md) | none | broken promise | open |
+| [An uneven split ends the lease of a holder behind mapped ports](a-split-ends-a-lease-behind-mapped-ports.md) | none | broken promise | open |
 | [A split of the servers ends the lease of a holder that reaches every gateway](a-split-of-the-servers-ends-a-live-holders-lease.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |

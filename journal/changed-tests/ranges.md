@@ -12,3 +12,5 @@ Clients now speak versions 7 and 8, so their hellos begin with the newest. No li
 | `routes.test.ts`, `scripted-cluster.ts`, `scripted-gateway.ts` | They read a hello from its first byte | They pass over the version first |
 
 Seeds that leave 2 when divided by 3 have two more processes in each crowd, and so draw differently.
+
+TypeScript's `wire-vectors.test.ts` leaves out the new vectors `askForms` and `formUse`, which that client does not use. A second reader found it as strict as before.

@@ -248,3 +248,17 @@ test.for(['the list', 'another map'])('a long list is read whole and of one mome
     expect([rounds.length, rounds[150], rounds[299]]).toEqual([300, rounds[0], rounds[0]]);
   }
 });
+
+// journal/bugs/an-http-batch-drops-a-field-that-a-neighbour-has.md
+test.fails('a put may not drop a field because another entry of the commit keeps an equal one', async () => {
+  const share = 'neighbours';
+  await (await cluster.connect()).create(share);
+  await put(share, 'a', { id: 'A', hazard: 3 });
+  await put(share, 'b', { id: 'B', hazard: 3 });
+
+  const writes = [
+    { share, collection: 'boxes', key: 'a', value: { id: 'A' } },
+    { share, collection: 'boxes', key: 'b', value: { id: 'B', hazard: 3 } },
+  ];
+  expect((await http('commit', { writes })).status).toBe(400);
+});
