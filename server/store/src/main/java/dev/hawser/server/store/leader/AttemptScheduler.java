@@ -411,7 +411,7 @@ final class AttemptScheduler implements Bundles.Host {
             }
         }
         if (vote instanceof Vote.No no) {
-            recentNoes.note(request.id, no.denial());
+            recentNoes.note(request.id, no);
             hotObjects.lost(no.denial());
             if (request.onLoss != null && no.denial().reason().isRival()) {
                 request.onLoss.run();

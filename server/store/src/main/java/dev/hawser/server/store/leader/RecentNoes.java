@@ -13,25 +13,26 @@ final class RecentNoes {
     private static final int MAX_BYTES = 64 << 10;
     private static final int BYTES_PER_ENTRY = 200;
 
-    private final Map<AttemptId, Denial> denials = new LinkedHashMap<>();
+    private final Map<AttemptId, Vote.No> noes = new LinkedHashMap<>();
     private int bytes;
 
-    void note(AttemptId attempt, Denial denial) {
-        if (denial.share() == 0 || denial.reason().isWorthRetrying() || denials.putIfAbsent(attempt, denial) != null) {
+    void note(AttemptId attempt, Vote.No no) {
+        Denial denial = no.denial();
+        if (denial.share() == 0 || denial.reason().isWorthRetrying() || noes.putIfAbsent(attempt, no) != null) {
             return;
         }
         bytes += bytesOf(denial);
-        for (Iterator<Denial> oldest = denials.values().iterator(); bytes > MAX_BYTES; oldest.remove()) {
-            bytes -= bytesOf(oldest.next());
+        for (Iterator<Vote.No> oldest = noes.values().iterator(); bytes > MAX_BYTES; oldest.remove()) {
+            bytes -= bytesOf(oldest.next().denial());
         }
     }
 
     /** Returns the same vote for the same reason, with the key that it first had if that is still known. */
     Vote completed(AttemptId attempt, Vote vote) {
         if (vote instanceof Vote.No no && no.denial().share() == 0) {
-            Denial first = denials.get(attempt);
-            if (first != null && first.reason() == no.denial().reason()) {
-                return new Vote.No(first);
+            Vote.No first = noes.get(attempt);
+            if (first != null && first.denial().reason() == no.denial().reason()) {
+                return first;
             }
         }
         return vote;
