@@ -18,3 +18,5 @@ No bytes change. But an earlier leader would set its clock by such a time, so ga
 **Cost.** An appointment is up to 1.8 s ahead, which is about when a late group counts as out of reach. It costs each group two small batches, and its writers no wait. A large fetch of several shares that is repeated for other reasons waits for appointments in vain.
 
 **Test.** `ReadingBusyGroupsTest.aFetchEnds` and `soDoesALookup` failed before the first fix, and `alsoIfOneLeaderAlwaysGetsItsQuestionLate` and `soDoesALookupThen` before the second.
+
+**A regression that is still open.** The tester of this fix fetched 24 busy keys in two shares of one group from TypeScript, with a round trip of 100 ms. All three calls failed at the deadline of 10 s, where they had taken about 8 s. `Extracts.renew` likely keeps `renewedFor` after a renewal that succeeds, and should appoint a time only after one that failed. Java has the same logic. No test shows it. From reading alone, `Batcher.proposeFrom` may also drop what a full batch leaves in `due`.
