@@ -17,6 +17,7 @@ import {
 } from '../src/index.js';
 import { Glimpses } from '../src/remote/glimpses.js';
 import { Delivery } from '../src/transaction/delivery.js';
+import type { AnyShape } from '../src/values/shape.js';
 import { useCluster } from './support/cluster.js';
 import { LocalShare } from './support/local-share.js';
 
@@ -74,7 +75,7 @@ test('so is an update', async () => {
 });
 
 const rebuild = (tx: Transaction, boxes: Boxes) => boxes.put(tx, 'b', { ...heavy, cargo: null });
-const shaped = (boxes: Boxes) => boxes.withShape({ kg: 'number', cargo: { kg: 'number', cargo: 'any' } });
+const shaped = (boxes: Boxes) => boxes.withShape<AnyShape>({ kg: 'number', cargo: { kg: 'number', cargo: 'any' } });
 
 test.for<[string, unknown, unknown, Edit]>([
   ['deleted', light, explosive(light), (tx, boxes) => boxes.delete(tx, 'a')],
@@ -762,7 +763,7 @@ describe('with a shape', () => {
 test('a guard need not name the nested fields that its shape lacks', async () => {
   const hawser = await cluster.connect();
   const boxes: Boxes = (await hawser.create('guarded')).map('boxes');
-  const older = boxes.withShape({ note: 'string', parcels: [{ kg: 'number' }] });
+  const older = boxes.withShape<AnyShape>({ note: 'string', parcels: [{ kg: 'number' }] });
   await hawser.transact((tx) => boxes.put(tx, 'a', { parcels: [explosive(light)] }));
   const statusIf = async (parcel: object) =>
     (await hawser.tryTransact((tx) => older.update(tx, 'a', { set: { note: 'seen' }, onlyIf: { parcels: [parcel] } })))

@@ -1,12 +1,12 @@
 import { expect, test } from 'vitest';
-import { Decimal, field, type Hawser, Instant, Opaque, type Share, type Transaction } from '../src/index.js';
+import { Decimal, field, type Hawser, Instant, Opaque, type Shape, type Share, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 // An old program makes each write, and each pair of writes, on what a newer one has stored.
 const cluster = useCluster('plain');
 
 const NEWER = { vessel: 'Ada', fee: new Decimal('12.50'), eta: new Instant(5), lifts: new Opaque(Uint8Array.of(0)) };
-const SHAPE = { vessel: 'string', fee: 'number', eta: 'instant', lifts: 'any' } as const;
+const SHAPE: Shape<unknown> = { vessel: 'string', fee: 'number', eta: 'instant', lifts: 'any' };
 const SPREAD = { vessel: 'Bea', fee: 12.5, eta: NEWER.eta, lifts: null };
 const BY_JSON = { vessel: 'Bea', fee: '12.50', eta: `${NEWER.eta}`, lifts: null };
 

@@ -21,7 +21,7 @@ function Gate({ name }: { name: string }) {
 
 function Trucks({ share }: { share: Share }) {
   const hawser = useHawser();
-  const trucks = useMemo(() => share.list<{ plate: string }>('trucks'), [share]);
+  const trucks = useMemo(() => share.list('trucks').withShape({ plate: 'string' }), [share]);
   const waiting = useLiveQuery(hawser, (now) => [...trucks.entries(now)], [trucks]);
   const state = useConnectionState(hawser);
   const [plate, setPlate] = useState('');

@@ -7,7 +7,7 @@ import { put, remove, scan, type Tree } from '../kernel/tree.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
-import { type Layout, layoutOf, type Shape } from '../values/shape.js';
+import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -23,7 +23,7 @@ export class SharedList<V> extends SharedCollection {
   }
 
   /** Returns the same list, with its values' type declared at run time, as for a map. */
-  withShape(shape: Shape<V>): SharedList<V> {
+  withShape<const S extends AnyShape>(shape: unknown extends V ? S : Shape<V>): SharedList<ValueOf<V, S>> {
     return new SharedList(this.identity, this.name, layoutOf(shape));
   }
 

@@ -7,7 +7,7 @@ import { requireNumbers } from '../kernel/writer.js';
 import type { Transaction } from '../transaction/draft.js';
 import { checkedKey, describeKey, type KeyCodec, splitKey } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
-import { type Layout, layoutOf, type Shape } from '../values/shape.js';
+import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import { Ref } from '../values/types.js';
 import { PENDING_MARK, type ShareCopy } from '../view/share-copy.js';
 import { type Changes, copyBefore } from '../view/changes.js';
@@ -48,7 +48,7 @@ export class SharedMap<K, V> extends SharedCollection {
    * Returns the same map, with its values' type declared at run time. Values are then checked when they are read and written, and
    * numbers are converted. An object that you build may leave out any field of the shape.
    */
-  withShape(shape: Shape<V>): SharedMap<K, V> {
+  withShape<const S extends AnyShape>(shape: unknown extends V ? S : Shape<V>): SharedMap<K, ValueOf<V, S>> {
     return new SharedMap(this.identity, this.name, this.#codec, layoutOf(shape));
   }
 

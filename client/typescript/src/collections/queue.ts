@@ -1,6 +1,6 @@
 import type { Transaction } from '../transaction/draft.js';
 import { Kind } from '../values/collection-keys.js';
-import { type Layout, layoutOf, type Shape } from '../values/shape.js';
+import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import type { ReadContext } from '../view/snapshot.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
@@ -13,7 +13,7 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   /** Returns the same queue, with its values' type declared at run time, as for a map. */
-  withShape(shape: Shape<V>): SharedQueue<V> {
+  withShape<const S extends AnyShape>(shape: unknown extends V ? S : Shape<V>): SharedQueue<ValueOf<V, S>> {
     return new SharedQueue(this.identity, this.name, layoutOf(shape));
   }
 

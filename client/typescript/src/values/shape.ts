@@ -15,21 +15,60 @@ interface Scalars {
 }
 
 /**
- * A type as it is known at run time. It is the name of a scalar, an object with the shape of each field, or `[shape]` for the elements of
- * an array or `Set` or the values of a `Map`. A union lists the fields of all its members. `'any'` turns off all checks for its part.
+ * A type as it is known at run time. It is the name of a scalar, an object with the shape of each field, `[shape]` for the elements of an
+ * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`. A union lists the
+ * fields of all its members. `'any'` turns off all checks for its part.
  */
-export type Shape<V> = unknown extends V ? AnyShape : 'any' | ShapeOf<NonNullable<V>>;
+export type Shape<V> = unknown extends V ? AnyShape : 'any' | ShapeOf<NonNullable<V>, [V] extends [object | Scalar] ? false : true>;
 
-export type AnyShape = 'any' | keyof Scalars | readonly [AnyShape] | { readonly [name: string]: AnyShape };
+export type AnyShape =
+  | 'any'
+  | keyof Scalars
+  | `${keyof Scalars}?`
+  | readonly [AnyShape]
+  | readonly [AnyShape, AnyShape]
+  | { readonly [name: string]: AnyShape };
 
-type ShapeOf<V> = [V] extends [Scalars[keyof Scalars]]
-  ? { [Name in keyof Scalars]: [V] extends [Scalars[Name]] ? Name : never }[keyof Scalars]
-  : [V] extends [ReadonlyMap<unknown, infer Element> | ReadonlySet<infer Element> | readonly (infer Element)[]]
-    ? readonly [Shape<Element>]
-    : { readonly [Name in NamesIn<V>]: Shape<FieldIn<V, Name>> };
+type Scalar = Scalars[keyof Scalars];
+
+type ShapeOf<V, MayBeMissing> = [V] extends [Scalar]
+  ? Marked<{ [Name in keyof Scalars]: [V] extends [Scalars[Name]] ? Name : never }[keyof Scalars], MayBeMissing>
+  : [V] extends [ReadonlyMap<infer MapKey, infer Element>]
+    ? readonly [Shape<Element>] | readonly [Shape<MapKey>, Shape<Element>]
+    : [V] extends [ReadonlySet<infer Element> | readonly (infer Element)[]]
+      ? readonly [Shape<Element>]
+      : { readonly [Name in NamesIn<V>]: Shape<FieldIn<V, Name>> };
+
+/** Only for a primitive does the mark matter at run time, so only there is it demanded. */
+type Marked<Name extends string, MayBeMissing> = MayBeMissing extends false
+  ? Name
+  : `${Name}?` | Exclude<Name, (typeof PRIMITIVES)[number]>;
 
 type NamesIn<V> = V extends unknown ? keyof V : never;
-type FieldIn<V, Name> = V extends unknown ? (Name extends keyof V ? V[Name] : never) : never;
+type FieldIn<V, Name> = V extends unknown ? (Name extends keyof V ? V[Name] : undefined) : never;
+
+/** The type that follows from a shape, as in `type Box = Shaped<typeof BOX>`. */
+export type Shaped<S> = AnyShape extends S
+  ? unknown
+  : S extends 'any'
+    ? unknown
+    : S extends `${infer Name extends keyof Scalars}${'' | '?'}`
+      ? Exclude<Scalars[Name], Date>
+      : S extends readonly [infer Keys, infer Values]
+        ? Map<Shaped<Keys>, Shaped<Values>>
+        : S extends readonly [infer Element]
+          ? Shaped<Element>[]
+          : Flat<
+              { -readonly [Name in Exclude<keyof S, OptionalIn<S>>]: Shaped<S[Name]> } & {
+                -readonly [Name in OptionalIn<S>]?: Shaped<S[Name]> | null;
+              }
+            >;
+
+type OptionalIn<S> = { [Name in keyof S]: S[Name] extends `${string}?` | 'any' ? Name : never }[keyof S];
+type Flat<T> = { [Name in keyof T]: T[Name] } & {};
+
+/** The type of a collection's values once it has a shape: the one that was declared, or else the shape's own. */
+export type ValueOf<V, S> = unknown extends V ? Shaped<S> : V;
 
 /** What a value can be. */
 export type ValueKind = keyof Scalars | 'collection' | 'record';
@@ -37,7 +76,10 @@ export type ValueKind = keyof Scalars | 'collection' | 'record';
 /** A shape that has been checked, with its fields' names as they are stored. */
 export interface Layout {
   readonly kind: ValueKind | 'any';
+  /** Whether it is a primitive without a `?`. */
+  readonly isRequired?: boolean;
   readonly element?: Layout;
+  readonly key?: Layout | undefined;
   readonly fields?: ReadonlyMap<Key, Layout>;
   /** Is the same for all records that declare the same fields. */
   readonly signature?: string;
@@ -57,13 +99,18 @@ const NAMES = [
   'ref',
 ] as const;
 
+const PRIMITIVES = ['number', 'bigint', 'boolean'] as const;
+
 export const signatureOf = (names: Iterable<Key>): string => [...names].sort().join('\0');
 
 /** A shape may contain itself, through a getter. */
 export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): Layout {
-  const kind = NAMES.find((name) => name === shape);
-  if (kind) return { kind };
-  if (Array.isArray(shape) && shape.length === 1) return { kind: 'collection', element: layoutOf(shape[0], begun) };
+  const kind = typeof shape === 'string' && NAMES.find((name) => name === shape || `${name}?` === shape);
+  if (kind) return { kind, isRequired: PRIMITIVES.some((name) => name === shape) };
+  if (Array.isArray(shape) && (shape.length === 1 || shape.length === 2)) {
+    const [element, key] = shape.map((part) => layoutOf(part, begun)).reverse();
+    return { kind: 'collection', element: element!, key };
+  }
   if (typeof shape !== 'object' || shape === null || Array.isArray(shape)) {
     throw new TypeError(
       `'${String(shape)}' is no shape. Give an object of shapes, an array of one shape, or one of: ${NAMES.join(', ')}.`,
@@ -91,5 +138,4 @@ export const layoutOfField = (record: Layout | undefined, name: Key): Layout | u
 export const layoutOfElement = (collection: Layout | undefined): Layout | undefined =>
   collection?.kind === 'any' ? collection : collection?.element;
 
-/** A map's keys have no shape. */
-export const layoutOfKey = (map: Layout | undefined): Layout | undefined => (map?.kind === 'any' ? map : undefined);
+export const layoutOfKey = (map: Layout | undefined): Layout | undefined => (map?.kind === 'any' ? map : map?.key);

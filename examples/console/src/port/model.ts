@@ -1,21 +1,17 @@
-import type { Share } from '@hawser/client';
+import type { Shape, Shaped, Share } from '@hawser/client';
 
 // The same records as in the Java package dev.hawser.demo.harbour, whose cranes and carriers share these objects.
 
 /** A container. It is stored under the slot that it stands in, and an empty slot has no object. */
-export interface Box {
-  number: string;
-  line: string;
-  weightKg: number;
-  celsius?: number | null;
-  movedBy: string;
-}
+const BOX = { number: 'string', line: 'string', weightKg: 'number', celsius: 'number?', movedBy: 'string' } as const;
+export type Box = Shaped<typeof BOX>;
 
 /** A job on a crane's schedule, where its id is its container's number. */
 export interface Lift {
   line: string;
   direction: 'LOAD' | 'DISCHARGE';
 }
+const LIFT: Shape<Lift> = { line: 'string', direction: 'string' };
 
 export interface Layout {
   title: string;
@@ -28,8 +24,8 @@ export function areaIn(share: Share, layout: Layout) {
   return {
     share: share.name,
     layout,
-    slots: share.map<Box>('slots'),
-    schedule: share.list<Lift>('schedule'),
+    slots: share.map('slots').withShape(BOX),
+    schedule: share.list<Lift>('schedule').withShape(LIFT),
     lifts: share.counter('lifts'),
     pings: share.counter('pings'),
   };

@@ -24,7 +24,8 @@ export async function openPort(planner: string): Promise<Port> {
   try {
     const shares = await hawser.open(await hawser.list('port/'));
     const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
-    return { hawser, areas, planner, viewers: shares[0]!.map('viewers'), cable };
+    const viewers = shares[0]!.map('viewers').withShape({ planner: 'string', lookingAt: 'string' });
+    return { hawser, areas, planner, viewers, cable };
   } catch (failure) {
     hawser.close();
     throw failure;
