@@ -1,5 +1,14 @@
 import { expect, test } from 'vitest';
-import { Decimal, field, type Hawser, Instant, Opaque, type Shape, type Share, type Transaction } from '../src/index.js';
+import {
+  Decimal,
+  field,
+  type Hawser,
+  Instant,
+  Opaque,
+  type Shape,
+  type Share,
+  type Transaction,
+} from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 // An old program makes each write, and each pair of writes, on what a newer one has stored.

@@ -19,7 +19,9 @@ interface Scalars {
  * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`. A union lists the
  * fields of all its members. `'any'` turns off all checks for its part.
  */
-export type Shape<V> = unknown extends V ? AnyShape : 'any' | ShapeOf<NonNullable<V>, [V] extends [object | Scalar] ? false : true>;
+export type Shape<V> = unknown extends V
+  ? AnyShape
+  : 'any' | ShapeOf<NonNullable<V>, [V] extends [object | Scalar] ? false : true>;
 
 export type AnyShape =
   | 'any'
