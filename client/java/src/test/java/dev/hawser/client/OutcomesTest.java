@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.values.KnownFields;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -536,6 +541,29 @@ class OutcomesTest extends ClientStory {
 
         unused = client.runAsync(body);
         assertThat(submitted().parts().get(0).guards()).containsExactly(declaration);
+    }
+
+    @Test
+    void aBlindRemovalReadsItsKeyUntilTheClusterCanCheckItsKnownFields() {
+        CollectionKey boxes = CollectionKey.of("boxes", CollectionKind.STRING_MAP);
+        KnownFields known = KnownFields.ofRecord().add("kg", null);
+        Consumer<Transaction> body = tx -> {
+            Key key = boxes.keyOf(tx.id().toString());
+            Raw.writer(tx, "yard").removesOnly(key, known);
+            Raw.writer(tx, "yard").write(new Change.Delete(key));
+        };
+        gateway.send(new ToProcess.Switched(Guard.OnlyKnownFields.SINCE_VERSION - 1));
+        var unused = client.runAsync(body);
+        Part mixed = submitted().parts().get(0);
+        assertThat(mixed.guards()).isEmpty();
+        assertThat(mixed.reads()).containsExactly(mixed.writes().get(0).key());
+
+        gateway.send(new ToProcess.Switched(Guard.OnlyKnownFields.SINCE_VERSION));
+
+        unused = client.runAsync(body);
+        Part upgraded = submitted().parts().get(0);
+        assertThat(upgraded.guards()).usingRecursiveFieldByFieldElementComparator().containsExactly(new Guard.OnlyKnownFields(boxes.prefix(), known.encode()));
+        assertThat(upgraded.reads()).isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.values.TimeSpellings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,6 +67,8 @@ public final class ShareWriter implements ShareReader {
     private final Map<String, KeyTypeCheck> firstUses = new HashMap<>(4);
 
     private Set<Guard.Declaration> declarations = Set.of();
+
+    private @Nullable BlindRemovals removals;
 
     private boolean usesTwoKeyTypes;
 
@@ -165,6 +168,25 @@ public final class ShareWriter implements ShareReader {
     public void declare(Guard.Declaration declaration) {
         declarations = declarations.isEmpty() ? new LinkedHashSet<>() : declarations;
         declarations.add(declaration);
+    }
+
+    /**
+     * Says that the run's writes of the key may remove only these fields. The caller judges the snapshot's object, which {@link #look} shows.
+     * If a later one has another field, the body runs again. The write stays blind otherwise.
+     */
+    public void removesOnly(Key key, KnownFields known) {
+        if (!hasRead(key)) {
+            removals = removals == null ? new BlindRemovals() : removals;
+            removals.add(key, known);
+        }
+    }
+
+    /** Returns the guards for what {@link #removesOnly} was told. If the cluster cannot check those yet, the keys count as read instead. */
+    public List<Guard> guardRemovals(boolean canClusterCheck) {
+        if (removals != null && !canClusterCheck) {
+            removals.keys().forEach(reads::add);
+        }
+        return removals == null ? List.of() : removals.guards(this::hasRead);
     }
 
     /** Leaves out the form of a collection in which the run has read an entry, since that is still there at commit. */

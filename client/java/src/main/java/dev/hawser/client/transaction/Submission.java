@@ -23,11 +23,11 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -76,11 +76,12 @@ final class Submission {
 
     private int computedUpdates;
 
-    /** Seals a draft, or only its reads, or throws {@link Unsendable}. It declares its types if the cluster can read that. */
+    /** Seals a draft, or only its reads, or throws {@link Unsendable}. It declares its types and known fields if the cluster can read those. */
     Submission(
             Draft draft,
             boolean onlyReads,
             boolean declares,
+            boolean namesKnownFields,
             String label,
             TxId id,
             int number,
@@ -92,10 +93,11 @@ final class Submission {
         List<Part> parts = new ArrayList<>(touches.size());
         long fieldBytes = 0;
         for (Draft.Touch touch : touches) {
-            Part whole = touch.writer.toPart(touch.share.id());
+            List<Guard> removals = onlyReads ? List.of() : touch.writer.guardRemovals(namesKnownFields);
+            Part whole = withGuards(touch.writer.toPart(touch.share.id()), removals);
             Part part = onlyReads
                     ? new Part(whole.share(), whole.reads(), List.of(), List.of())
-                    : declares ? withDeclarations(whole, touch.writer.declarations()) : whole;
+                    : declares ? withGuards(whole, touch.writer.declarations()) : whole;
             if (!part.isEmpty()) {
                 fieldBytes += check(touch.share, part);
                 parts.add(part);
@@ -133,13 +135,13 @@ final class Submission {
         }
     }
 
-    private static Part withDeclarations(Part part, Set<Guard.Declaration> declarations) {
-        return declarations.isEmpty()
+    private static Part withGuards(Part part, Collection<? extends Guard> more) {
+        return more.isEmpty()
                 ? part
                 : new Part(
                         part.share(),
                         part.reads(),
-                        Stream.concat(part.guards().stream(), declarations.stream())
+                        Stream.concat(part.guards().stream(), more.stream())
                                 .toList(),
                         part.writes());
     }

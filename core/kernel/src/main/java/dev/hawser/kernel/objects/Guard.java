@@ -20,6 +20,7 @@ public sealed interface Guard {
     int KEYS_OF_FORM = 173;
     int FLOAT_FIELD = 174;
     int SAMPLED_TYPES = 231;
+    int ONLY_KNOWN_FIELDS = 232;
 
     Key key();
 
@@ -152,6 +153,27 @@ public sealed interface Guard {
         }
     }
 
+    /**
+     * The program removes from the collection's objects no field outside this tree of names. A put or delete removes all of an object's fields,
+     * and a patch those that it names.
+     *
+     * @param tree encoded {@link dev.hawser.kernel.values.KnownFields}
+     */
+    record OnlyKnownFields(Key key, byte[] tree) implements Declaration {
+        public static final int SINCE_VERSION = 11;
+
+        @Override
+        public int payloadBytes() {
+            return key.length() + tree.length;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key.write(out.writeByte(ONLY_KNOWN_FIELDS));
+            out.writeBytes(tree);
+        }
+    }
+
     static Guard read(ByteReader in) {
         return read(in.readByte(), in);
     }
@@ -165,6 +187,7 @@ public sealed interface Guard {
             case KEYS_OF_FORM -> new KeysOfForm(KeyForm.read(key, in));
             case FLOAT_FIELD -> new FloatField(key, in.readString());
             case SAMPLED_TYPES -> new SampledTypes(key, KeyRange.read(in), in.readBytes());
+            case ONLY_KNOWN_FIELDS -> new OnlyKnownFields(key, in.readBytes());
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -24,6 +25,10 @@ public final class Narrowing {
      * @param floats the fields whose whole numbers are floats to the program
      */
     public static boolean mayBeIn(byte[] patch, boolean isWhole, Set<String> floats, byte[] object) {
+        return mayBeIn(patch, isWhole, floats, object, 0);
+    }
+
+    private static boolean mayBeIn(byte[] patch, boolean isWhole, Set<String> floats, byte[] object, int depth) {
         NavigableMap<byte[], byte[]> stored = Values.toPairs(Tag.RECORD, Slice.of(Tag.RECORD.with(object)));
         for (ByteReader in = new ByteReader(patch); in.hasMore(); ) {
             byte[] name = in.readBytes();
@@ -32,14 +37,14 @@ public final class Narrowing {
             boolean isFloat = !floats.isEmpty() && floats.contains(new String(name, StandardCharsets.UTF_8));
             if (old != null
                     && !Values.same(Slice.of(old), written)
-                    && narrows(Slice.of(old), written, isWhole, isFloat)) {
+                    && narrows(Slice.of(old), written, isWhole, isFloat, depth)) {
                 return true;
             }
         }
         return false;
     }
 
-    private static boolean narrows(Slice stored, Slice written, boolean isWhole, boolean isFloat) {
+    private static boolean narrows(Slice stored, Slice written, boolean isWhole, boolean isFloat, int depth) {
         try {
             return switch (Tag.of(stored)) {
                 case NULL -> isWhole && (written.length() == 0 || Tag.FALSE.marks(written) || isRounded(0, written));
@@ -48,12 +53,26 @@ public final class Narrowing {
                     (isFloat || Tag.FLOAT.marks(written))
                             && isWideInteger(stored)
                             && isRounded(numberIn(stored), written);
-                case LIST, SET, MAP -> hasRoundedCopy(stored, written, isFloat);
+                case LIST, SET, MAP -> hasRoundedCopy(stored, written, isFloat) || narrowsARecord(stored, written, depth);
+                case RECORD -> narrowsARecord(stored, written, depth);
                 default -> false;
             };
         } catch (MalformedException | NumberFormatException unreadable) {
             return false;
         }
+    }
+
+    /** Compares the records that have the same place in the two values. */
+    private static boolean narrowsARecord(Slice stored, Slice written, int depth) {
+        List<Slice> before = leavesOf(stored, 0).filter(Tag.RECORD::marks).toList();
+        List<Slice> after = leavesOf(written, 0).filter(Tag.RECORD::marks).toList();
+        for (int i = 0; depth < MAX_DEPTH && i < Math.min(before.size(), after.size()); i++) {
+            byte[] fields = Values.copy(Tag.RECORD.payload(after.get(i)));
+            if (mayBeIn(fields, true, Set.of(), Values.copy(Tag.RECORD.payload(before.get(i))), depth + 1)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean hasRoundedCopy(Slice stored, Slice written, boolean isFloat) {
