@@ -4,11 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.KnownFields;
-import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
@@ -22,11 +17,16 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -562,7 +562,9 @@ class OutcomesTest extends ClientStory {
 
         unused = client.runAsync(body);
         Part upgraded = submitted().parts().get(0);
-        assertThat(upgraded.guards()).usingRecursiveFieldByFieldElementComparator().containsExactly(new Guard.OnlyKnownFields(boxes.prefix(), known.encode()));
+        assertThat(upgraded.guards())
+                .usingRecursiveFieldByFieldElementComparator()
+                .containsExactly(new Guard.OnlyKnownFields(boxes.prefix(), known.encode()));
         assertThat(upgraded.reads()).isEmpty();
     }
 

@@ -34,7 +34,8 @@ final class BlindRemovals {
         for (int i = 0; i < keys.size(); i++) {
             if (!isRead.test(keys.get(i))) {
                 byPrefix.merge(
-                        Objects.requireNonNull(CollectionKey.owning(keys.get(i))).prefix(),
+                        Objects.requireNonNull(CollectionKey.owning(keys.get(i)))
+                                .prefix(),
                         trees.get(i).encode(),
                         (one, other) -> Arrays.equals(one, other) ? one : NOTHING_KNOWN);
             }

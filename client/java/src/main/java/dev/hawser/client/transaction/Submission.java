@@ -141,8 +141,7 @@ final class Submission {
                 : new Part(
                         part.share(),
                         part.reads(),
-                        Stream.concat(part.guards().stream(), more.stream())
-                                .toList(),
+                        Stream.concat(part.guards().stream(), more.stream()).toList(),
                         part.writes());
     }
 

@@ -197,7 +197,10 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
 
         private void guard() {
             int kind = in.readByte();
-            if (kind == Guard.KEYS_OF_FORM || kind == Guard.FLOAT_FIELD || kind == Guard.SAMPLED_TYPES || kind == Guard.ONLY_KNOWN_FIELDS) {
+            if (kind == Guard.KEYS_OF_FORM
+                    || kind == Guard.FLOAT_FIELD
+                    || kind == Guard.SAMPLED_TYPES
+                    || kind == Guard.ONLY_KNOWN_FIELDS) {
                 payloadBytes += Guard.read(kind, in).payloadBytes();
                 return;
             }

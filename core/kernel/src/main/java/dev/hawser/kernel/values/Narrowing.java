@@ -53,7 +53,8 @@ public final class Narrowing {
                     (isFloat || Tag.FLOAT.marks(written))
                             && isWideInteger(stored)
                             && isRounded(numberIn(stored), written);
-                case LIST, SET, MAP -> hasRoundedCopy(stored, written, isFloat) || narrowsARecord(stored, written, depth);
+                case LIST, SET, MAP ->
+                    hasRoundedCopy(stored, written, isFloat) || narrowsARecord(stored, written, depth);
                 case RECORD -> narrowsARecord(stored, written, depth);
                 default -> false;
             };

@@ -50,7 +50,8 @@ class UnknownFieldsTest {
                 Fields.of("job", job("Lift", "crane")),
                 Fields.of("inner", record("inner", record("seal", SEAL))))) {
             assertThat(passesAfter(object, KNOWN, DELETE)).isTrue();
-            assertThat(passesAfter(object, KNOWN, new Change.Put(KEY, Fields.NONE))).isTrue();
+            assertThat(passesAfter(object, KNOWN, new Change.Put(KEY, Fields.NONE)))
+                    .isTrue();
         }
     }
 
@@ -67,7 +68,8 @@ class UnknownFieldsTest {
                 Fields.of("inner", record("inner", record("seal", NEWER_SEAL))))) {
             assertThat(passesAfter(object, DELETE)).isTrue();
             assertThat(passesAfter(object, KNOWN, DELETE)).isFalse();
-            assertThat(passesAfter(object, KNOWN, new Change.Put(KEY, Fields.NONE))).isFalse();
+            assertThat(passesAfter(object, KNOWN, new Change.Put(KEY, Fields.NONE)))
+                    .isFalse();
         }
     }
 
@@ -75,16 +77,20 @@ class UnknownFieldsTest {
     void aPatchRemovesOnlyTheFieldsThatItNames() {
         byte[] object = Fields.merge(Fields.of("seal", NEWER_SEAL), Fields.of("owner", ONE));
 
-        assertThat(passesAfter(object, KNOWN, new Write.PatchIfPresent(KEY, Fields.of("kg", ONE)))).isTrue();
-        assertThat(passesAfter(object, KNOWN, new Write.PatchIfPresent(KEY, Fields.of("seal", SEAL)))).isFalse();
+        assertThat(passesAfter(object, KNOWN, new Write.PatchIfPresent(KEY, Fields.of("kg", ONE))))
+                .isTrue();
+        assertThat(passesAfter(object, KNOWN, new Write.PatchIfPresent(KEY, Fields.of("seal", SEAL))))
+                .isFalse();
     }
 
     @Test
     void digitsThatANestedCopyLacksCountAsUnknown() {
         byte[] exact = Fields.of("seal", record("id", Values.ofDecimal(new BigDecimal("1.00"))));
 
-        assertThat(passesAfter(exact, KNOWN, new Change.Put(KEY, Fields.of("seal", SEAL)))).isFalse();
-        assertThat(passesAfter(exact, KNOWN, new Change.Put(KEY, Fields.of("seal", record("id", Values.ofLong(2)))))).isTrue();
+        assertThat(passesAfter(exact, KNOWN, new Change.Put(KEY, Fields.of("seal", SEAL))))
+                .isFalse();
+        assertThat(passesAfter(exact, KNOWN, new Change.Put(KEY, Fields.of("seal", record("id", Values.ofLong(2))))))
+                .isTrue();
     }
 
     @Test
@@ -95,7 +101,8 @@ class UnknownFieldsTest {
         assertThat(group.state().share(SHARE).objectAt(KEY)).isNull();
 
         Key other = CollectionKey.of("cranes", CollectionKind.STRING_MAP).prefix();
-        assertThat(passesAfter(Fields.of("owner", ONE), new Guard.OnlyKnownFields(other, box().encode()), DELETE)).isTrue();
+        assertThat(passesAfter(Fields.of("owner", ONE), new Guard.OnlyKnownFields(other, box().encode()), DELETE))
+                .isTrue();
     }
 
     @Test
