@@ -127,7 +127,7 @@ final class Specimens {
         } else if (kind == Shares.class) {
             var founding = new Founding(7, List.of(new Member(1, "port-1:7400", true, true, "")), 1, 2);
             var state = new DirectoryState(Directory.founded(founding), 0);
-            return new Command.CreateShares(List.of(text(), text()), List.of(), List.of(2))
+            return new Command.CreateShares(List.of(text(), text()), List.of(), List.of(2), 0)
                     .applyTo(state)
                     .directory()
                     .shares();

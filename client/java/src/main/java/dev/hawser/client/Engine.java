@@ -116,6 +116,10 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         closed.complete(null);
     }
 
+    int commitLimit() {
+        return calls.commitLimit();
+    }
+
     /** Hears, on what was the loop's thread, that no task will run again. */
     void onLoopDied(Throwable cause) {
         loop.fail(cause);
@@ -249,6 +253,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             requests.onReply(opened.request(), opened);
         } else if (message instanceof ToProcess.ShareNames names) {
             requests.onReply(names.request(), names);
+        } else if (message instanceof ToProcess.ClosedShares closed) {
+            requests.onReply(closed.request(), closed);
         } else if (message instanceof ToProcess.Deleted deleted) {
             views.onDeleted(deleted.shares());
         } else if (message instanceof ToProcess.Consumers consumers) {

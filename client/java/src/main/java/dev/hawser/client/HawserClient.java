@@ -1,5 +1,8 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
 import dev.hawser.FeedCommit;
@@ -184,6 +187,36 @@ public final class HawserClient implements Hawser {
     /** Nobody else could close the shares of a caller who has stopped waiting just as they came. */
     private static void closeOnArrival(CompletableFuture<List<Share>> abandoned) {
         abandoned.thenAccept(shares -> shares.forEach(Share::close));
+    }
+
+    /** Tells whether all servers know of closed shares. */
+    public boolean canCloseShares() {
+        return engine.connection.speaks(ClosedShare.FIRST_VERSION);
+    }
+
+    /** From now on, the shares that it creates are closed to all who do not fill under this number. With 0 it is an application again. */
+    public void fillAs(long filler) {
+        engine.questions.fillAs(filler);
+    }
+
+    /** Lists the closed shares that it may read. */
+    public List<ClosedShare> closedShares() {
+        return canCloseShares()
+                ? await(() -> engine.questions.ask(ToGateway.ListClosed::new, ToProcess.ClosedShares.class)).shares()
+                : List.of();
+    }
+
+    /** Lets applications use these shares, all at once. */
+    public void reopen(List<ClosedShare> shares) {
+        List<Integer> ids = shares.stream().map(closed -> closed.share().id()).toList();
+        if (!ids.isEmpty()) {
+            await(() -> engine.questions.ask(number -> new ToGateway.EndFilling(number, ids), ToProcess.Done.class));
+        }
+    }
+
+    /** Returns the size of the largest commit that the cluster takes at present. */
+    public int commitLimit() {
+        return engine.commitLimit();
     }
 
     @Override

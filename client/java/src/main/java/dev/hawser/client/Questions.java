@@ -147,6 +147,10 @@ final class Questions {
                 .thenApply(reply -> List.copyOf(reply.names()));
     }
 
+    void fillAs(long filler) {
+        openings.fillAs(filler);
+    }
+
     /** Returns a sender of fetches that wait for so long, or for the connection's deadline if that is longer. */
     Fetcher.Sender fetchSender(long patienceMicros) {
         return (share, generation, time, latest, selection) -> ifSendable(

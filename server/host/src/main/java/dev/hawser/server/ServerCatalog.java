@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.directory.Command;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
@@ -308,15 +309,21 @@ final class ServerCatalog implements Catalog {
     @Override
     public void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer) {
         if (create) {
-            Confirmation.atOnce(confirmation -> create(names, confirmation, loop, answer));
+            Confirmation.atOnce(confirmation -> create(names, 0, confirmation, loop, answer));
         } else {
             control.loop().execute(() -> finder.find(names, answer.on(loop)));
         }
     }
 
     @Override
-    public void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
-        control.loop().execute(() -> finder.create(names, confirmation, answer.on(loop)));
+    public void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+        control.loop().execute(() -> finder.create(names, filler, confirmation, answer.on(loop)));
+    }
+
+    @Override
+    public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
+        Answer<Boolean> onLoop = answer.on(loop);
+        control.loop().execute(() -> control.client().submit(new Command.EndFilling(shares), onLoop.after(directory -> onLoop.accept(true))));
     }
 
     @Override

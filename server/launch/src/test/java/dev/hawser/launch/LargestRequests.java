@@ -1,5 +1,7 @@
 package dev.hawser.launch;
 
+import dev.hawser.kernel.wire.ToGateway.EndFilling;
+import dev.hawser.kernel.wire.ToGateway.ListClosed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -146,6 +148,8 @@ final class LargestRequests {
                         ask -> new Reopen(ask.number, ask.shares, Collections.nCopies(ask.shares.size(), 0L))),
                 new Row(3, ToProcess.Done.class, ask -> new Keep(ask.number, NAMES)),
                 new Row(10, ToProcess.ShareNames.class, ask -> new ListShares(ask.number, "")),
+                new Row(10, ToProcess.ClosedShares.class, ask -> new ListClosed(ask.number)),
+                new Row(3, ToProcess.Done.class, ask -> new EndFilling(ask.number, ask.shares)),
                 new Row(100, ToProcess.Located.class, ask -> new Locate(ask.number, NAMES.get(ask.number))),
                 new Row(100, ToProcess.Ticket.class, ask -> new Delete(ask.number, ask.share)),
                 new Row(30, ToProcess.Fetched.class, ask -> fetch(ask, new Selection(KeyRange.ORDINARY, 1, false))),

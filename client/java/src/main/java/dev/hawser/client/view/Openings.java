@@ -63,6 +63,7 @@ public final class Openings {
     private final BooleanSupplier isWatched;
     private final Set<Opening> waiting = new LinkedHashSet<>();
     private final Map<String, Requests.Request> askedFor = new HashMap<>();
+    private volatile long filler;
     private boolean downloading;
     private long downloadBeganMicros;
 
@@ -81,6 +82,11 @@ public final class Openings {
         this.connection = connection;
         views.askAboutOpens(() ->
                 waiting.stream().anyMatch(opening -> opening.distinct.stream().allMatch(views::hasReceived)));
+    }
+
+    /** Sets the {@linkplain ToGateway.Open#filler filler} of later opens. Any thread may call this. */
+    public void fillAs(long number) {
+        filler = number;
     }
 
     /** Tells whether the gateway has been asked for shares, and has not answered. */
@@ -327,7 +333,7 @@ public final class Openings {
         names.forEach(name -> views.narrowings.set(name, ranges));
         beforeAsking.run();
         Requests.Request request = requests.send(
-                number -> new ToGateway.Open(number, names, create),
+                number -> new ToGateway.Open(number, names, create, filler),
                 ToProcess.Opened.class,
                 opened -> onOpened(names, ranges, opened),
                 problem -> {

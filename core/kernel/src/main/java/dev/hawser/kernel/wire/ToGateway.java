@@ -134,11 +134,38 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /** Asks for shares to join the view, all at one frame. */
-    record Open(int request, List<String> names, boolean create) implements ToGateway, Order {
+    /**
+     * Asks for shares to join the view, all at one frame.
+     *
+     * @param filler unless it is 0, the shares that this creates are {@linkplain ClosedShare closed} under this number, and it opens such shares
+     */
+    record Open(int request, List<String> names, boolean create, long filler) implements ToGateway, Order {
+        public Open(int request, List<String> names, boolean create) {
+            this(request, names, create, 0);
+        }
+
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(2).writeVarint(request).writeStrings(names).writeBoolean(create);
+            out.writeByte(filler == 0 ? 2 : 180).writeVarint(request).writeStrings(names).writeBoolean(create);
+            if (filler != 0) {
+                out.writeLong(filler);
+            }
+        }
+    }
+
+    /** Asks for the closed shares that the process may read. */
+    record ListClosed(int request) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(181).writeVarint(request);
+        }
+    }
+
+    /** Lets applications use these closed shares, all at once. The answer is {@code Done}. */
+    record EndFilling(int request, List<Integer> shares) implements ToGateway {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(182).writeVarint(request).writeInts(shares);
         }
     }
 
@@ -657,7 +684,9 @@ public sealed interface ToGateway extends Message {
             case 40 -> new Bookmarks(SignedBookmark.readList(in));
             case 41 -> readHelloWithBookmarks(in);
             case 120 -> readHelloWithVersions(in);
-            case 2, 11, 33 -> (ToGateway) readOrder(kind, in);
+            case 2, 11, 33, 180 -> (ToGateway) readOrder(kind, in);
+            case 181 -> new ListClosed(in.readInt());
+            case 182 -> new EndFilling(in.readInt(), in.readList(ByteReader::readInt));
             case 121 -> new KeepLease(in.readString(), in.readLong(), in.readBoolean());
             case 173 -> new Narrow(in.readString(), in.readList(KeyRange::read), in.readList(KeyForm::read));
             case 92 -> new Narrow(in.readString(), in.readList(KeyRange::read));
@@ -754,6 +783,7 @@ public sealed interface ToGateway extends Message {
     private static Order readOrder(int kind, ByteReader in) {
         return switch (kind) {
             case 2 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean());
+            case 180 -> new Open(in.readInt(), in.readList(ByteReader::readString), in.readBoolean(), in.readLong());
             case 11 -> new Admin(in.readInt(), in.readString(), in.readString());
             case 33 -> new Delete(in.readInt(), in.readInt(), in.readString());
             default -> throw new MalformedException("a message of kind " + kind + " takes no ticket");

@@ -137,6 +137,14 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** Answers {@code ListClosed}. */
+    record ClosedShares(int request, List<ClosedShare> shares) implements ToProcess {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(180).writeVarint(request).writeList(shares, ClosedShare::write);
+        }
+    }
+
     /** Carries some of a frame. Nothing of it may be shown before the {@link FrameEnd}. */
     record FramePart(Section section) implements ToProcess {
         @Override
@@ -566,6 +574,7 @@ public sealed interface ToProcess extends Message {
             case 3 -> new Failed(in.readInt(), Problem.read(in));
             case 4 -> new Opened(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
             case 5 -> new ShareNames(in.readInt(), in.readList(ByteReader::readString));
+            case 180 -> new ClosedShares(in.readInt(), in.readList(ClosedShare::read));
             case 6 -> new FramePart(Section.read(in));
             case 26 -> new AskReceipt();
             case 27 -> new Fragment(in.readSlice());

@@ -121,8 +121,11 @@ public interface Catalog extends Roster {
      */
     void find(List<String> names, boolean create, Loop loop, Answer<List<ShareEntry>> answer);
 
-    /** Finds shares in the same way, and creates those that are missing once the caller has confirmed that. */
-    void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer);
+    /** Finds shares in the same way, and creates those that are missing once the caller has confirmed that. See {@link ShareEntry#filler}. */
+    void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer);
+
+    /** Opens closed shares, all at once. The caller has checked the right to. */
+    void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer);
 
     /** Finds the share that has the name at some moment after the call, or fails with {@code NO_SUCH_SHARE}. */
     void findLatest(String name, Loop loop, Answer<ShareEntry> answer);

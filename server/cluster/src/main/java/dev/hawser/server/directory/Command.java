@@ -197,11 +197,12 @@ public sealed interface Command extends Message {
      *
      * @param restoredGenerations for each name, its generation in the backup that is being restored; or else empty
      * @param lostGroups those that seem to have no leader, and so get no share
+     * @param filler see {@link ShareEntry#filler}
      */
-    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups)
+    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups, long filler)
             implements Command {
         public CreateShares(List<String> names, List<Long> restoredGenerations) {
-            this(names, restoredGenerations, List.of());
+            this(names, restoredGenerations, List.of(), 0);
         }
 
         @Override
@@ -227,6 +228,7 @@ public sealed interface Command extends Message {
                     .create(
                             names,
                             name -> restored.getOrDefault(name, next),
+ filler,
                             groupsOf(state.layout()),
                             directory.placement(),
                             directory.indexes())));
@@ -242,9 +244,25 @@ public sealed interface Command extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(3).writeStrings(names);
+            out.writeByte(filler == 0 ? 3 : 180).writeStrings(names);
             out.writeList(restoredGenerations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
             out.writeList(lostGroups, (Integer group, ByteWriter list) -> list.writeVarint(group));
+            if (filler != 0) {
+                out.writeLong(filler);
+            }
+        }
+    }
+
+    /** Opens closed shares. No share is closed twice, and no id is used twice, so a late copy of this does no harm. */
+    record EndFilling(List<Integer> shares) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().with(state.directory().shares().reopening(shares)));
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(181).writeInts(shares);
         }
     }
 
@@ -934,11 +952,13 @@ public sealed interface Command extends Message {
         return switch (kind) {
             case 1 -> new Adopt(DirectoryState.read(in));
             case 2 -> new Fence(in.readVarint());
-            case 3 ->
+            case 3, 180 ->
                 new CreateShares(
                         in.readList(ByteReader::readString),
                         in.readList(ByteReader::readVarint),
-                        in.readList(ByteReader::readInt));
+                        in.readList(ByteReader::readInt),
+                        kind == 3 ? 0 : in.readLong());
+            case 181 -> new EndFilling(in.readList(ByteReader::readInt));
             case 120 -> new Declare(Releases.Declaration.read(in));
             case 121 -> new Revoke(Revocation.read(in), in.readLong());
             case 4 -> new Register(Member.read(in));

@@ -16,6 +16,7 @@ import dev.hawser.kernel.history.ListedShare;
  * @param callingOff whether the move under way is to be called off, if it is not too late for that
  * @param deleting whether its deletion has begun. It keeps its name until its group has logged that
  * @param deletionAskedAt 0, or the cluster time since which somebody may hold a ticket to delete it
+ * @param filler 0, or the number of the import or restore for which it is {@linkplain dev.hawser.kernel.wire.ClosedShare closed}
  */
 public record ShareEntry(
         int id,
@@ -27,14 +28,20 @@ public record ShareEntry(
         int movingTo,
         boolean callingOff,
         boolean deleting,
-        long deletionAskedAt) {
+        long deletionAskedAt,
+        long filler) {
+    private static final int DELETING = 1;
+
+    /** Says that the filler comes last. */
+    private static final int CLOSED = 2;
+
     public ShareEntry(int id, String name, int group) {
         this(id, name, 0, group, false);
     }
 
     /** Makes the entry of a share that has never moved. */
     public ShareEntry(int id, String name, long generation, int group, boolean deleting) {
-        this(id, name, generation, group, group, 0, 0, false, deleting, 0);
+        this(id, name, generation, group, group, 0, 0, false, deleting, 0, 0);
     }
 
     public String qualifiedName() {
@@ -51,7 +58,7 @@ public record ShareEntry(
     }
 
     ShareEntry moving(int to, boolean calledOff) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt);
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt, filler);
     }
 
     /** Returns the entry as it will be once the move under way has left the share in that group. */
@@ -60,16 +67,24 @@ public record ShareEntry(
     }
 
     ShareEntry placed(int in, int endedMoves, int to) {
-        return new ShareEntry(id, name, generation, in, firstGroup, endedMoves, to, false, deleting, deletionAskedAt);
+        return new ShareEntry(id, name, generation, in, firstGroup, endedMoves, to, false, deleting, deletionAskedAt, filler);
     }
 
     ShareEntry beingDeleted() {
         return new ShareEntry(
-                id, name, generation, group, firstGroup, moves, movingTo, callingOff, true, deletionAskedAt);
+                id, name, generation, group, firstGroup, moves, movingTo, callingOff, true, deletionAskedAt, filler);
     }
 
     ShareEntry withDeletionAskedAt(long time) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, time);
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, time, filler);
+    }
+
+    ShareEntry withFiller(long next) {
+        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, deletionAskedAt, next);
+    }
+
+    public boolean isClosed() {
+        return filler != 0;
     }
 
     void write(ByteWriter out) {
@@ -81,11 +96,15 @@ public record ShareEntry(
                 .writeVarint(moves)
                 .writeVarint(movingTo)
                 .writeBoolean(callingOff)
-                .writeBoolean(deleting)
+                .writeByte((deleting ? DELETING : 0) | (isClosed() ? CLOSED : 0))
                 .writeVarint(deletionAskedAt);
+        if (isClosed()) {
+            out.writeLong(filler);
+        }
     }
 
     static ShareEntry read(ByteReader in) {
+        int flags;
         var share = new ShareEntry(
                 in.readInt(),
                 in.readString(),
@@ -95,8 +114,10 @@ public record ShareEntry(
                 in.readInt(),
                 in.readInt(),
                 in.readBoolean(),
-                in.readBoolean(),
-                in.readVarint());
+                ((flags = in.readByte()) & DELETING) != 0,
+                in.readVarint(),
+                (flags & CLOSED) == 0 ? 0 : in.readLong());
+        ByteReader.require((flags & ~(DELETING | CLOSED)) == 0, "a share has an unknown state");
         ByteReader.require(share.name.length() <= Shares.MAX_NAME_BYTES, "a share's name is too long");
         return share;
     }

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import java.util.Objects;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
@@ -201,6 +202,7 @@ public final class Shares {
     Shares create(
             List<String> names,
             ToLongFunction<String> generations,
+            long filler,
             List<Integer> groups,
             SharePlacement placement,
             Indexes indexes) {
@@ -216,7 +218,20 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes).deal(missing, placement));
+                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes).deal(missing, placement).stream().map(share -> share.withFiller(filler)).toList());
+    }
+
+    /** Opens those of the shares that are closed. */
+    Shares reopening(List<Integer> ids) {
+        List<ShareEntry> opened = ids.stream()
+                .sorted()
+                .distinct()
+                .map(this::get)
+                .filter(Objects::nonNull)
+                .filter(ShareEntry::isClosed)
+                .map(share -> share.withFiller(0))
+                .toList();
+        return opened.isEmpty() ? this : with(opened);
     }
 
     /** Replaces the entry that has the same id. */

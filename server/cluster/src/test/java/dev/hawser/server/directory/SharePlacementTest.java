@@ -82,7 +82,7 @@ class SharePlacementTest {
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
         assertThat(Shares.NONE
-                        .create(names, name -> 0, upTo(GROUPS), NEIGHBOURS, Indexes.NONE)
+                        .create(names, name -> 0, 0, upTo(GROUPS), NEIGHBOURS, Indexes.NONE)
                         .count())
                 .isEqualTo(401);
     }

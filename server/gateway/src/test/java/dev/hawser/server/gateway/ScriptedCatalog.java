@@ -240,7 +240,7 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public void create(List<String> names, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+    public void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
         find(names, true, loop, answer);
     }
 
@@ -248,6 +248,11 @@ final class ScriptedCatalog implements Catalog {
     public void delete(ShareEntry share, Confirmation confirmation, Loop loop, Answer<Integer> answer) {
         deleted.add(share.id());
         answer.on(loop).accept(share.id());
+    }
+
+    @Override
+    public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
+        answer.fail(new Problem(Problem.Code.INVALID, "this catalog has no closed shares"));
     }
 
     @Override

@@ -53,11 +53,11 @@ public final class ShareFinder {
         }
 
         /** It names all the shares, since each gateway that gets a copy of the order may lack others. */
-        Command creation(List<Integer> lostGroups) {
+        Command creation(List<Integer> lostGroups, long filler) {
             return new Command.CreateShares(
                     wanted.stream().map(Wanted::name).toList(),
                     partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of(),
-                    partOfRestore ? List.of() : lostGroups);
+                    partOfRestore ? List.of() : lostGroups, filler);
         }
 
         List<ShareEntry> in(Directory directory, boolean create) {
@@ -82,7 +82,7 @@ public final class ShareFinder {
     }
 
     /** Finds the shares, and creates those that are missing once that has been confirmed. */
-    public void create(List<String> asked, Confirmation confirmation, Answer<List<ShareEntry>> answer) {
+    public void create(List<String> asked, long filler, Confirmation confirmation, Answer<List<ShareEntry>> answer) {
         Search search = Search.of(asked);
         if (!isValid(search, true, answer)) {
             return;
@@ -91,8 +91,8 @@ public final class ShareFinder {
         Ticket ticket = confirmation.ticket();
         if (ticket != null) {
             client.submit(
-                    new Command.Ordered(ticket, Orders.NO_SUBJECT, search.creation(lostGroups())),
-                    () -> create(asked, confirmation.withoutTicket(), answer),
+                    new Command.Ordered(ticket, Orders.NO_SUBJECT, search.creation(lostGroups(), filler)),
+                    () -> create(asked, filler, confirmation.withoutTicket(), answer),
                     lookUp);
             return;
         }

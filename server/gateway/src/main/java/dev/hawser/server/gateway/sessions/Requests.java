@@ -56,6 +56,7 @@ final class Requests {
     private final Referrals.OfSession referrals;
     private final Budget.Account account;
     private final Loop loop;
+    private final ClosedShares closedShares;
     private final PageRoom pageRoom;
     private final boolean forAnOperator;
     private final int maxOpenShares;
@@ -86,6 +87,7 @@ final class Requests {
         this.origins = origins;
         this.account = services.requests().newAccount(caller.identity());
         this.loop = services.routes().loop();
+        closedShares = new ClosedShares(services.catalog(), loop);
         pageRoom = new PageRoom(services.pages(), loop);
     }
 
@@ -102,6 +104,10 @@ final class Requests {
             adopt(adopt, bytes);
         } else if (message instanceof ListShares list) {
             list(list, bytes + LARGE_REPLY_BYTES);
+        } else if (message instanceof ToGateway.ListClosed list) {
+            listClosed(list, bytes + LARGE_REPLY_BYTES);
+        } else if (message instanceof ToGateway.EndFilling end) {
+            endFilling(end, bytes);
         } else if (message instanceof ToGateway.Locate locate) {
             locate(locate, bytes);
         } else if (message instanceof ToGateway.Fetch fetch) {
@@ -130,7 +136,7 @@ final class Requests {
     }
 
     private void askHistory(ToGateway.FeedRequest request, Answer<ToProcess> answer) {
-        new FeedRequests(services.history(), caller.identity(), wireVersion, answer).take(request);
+        new FeedRequests(services.history(), caller.identity(), wireVersion, forAnOperator ? answer : closedShares.withholdingHistory(answer)).take(request);
     }
 
     private void take(ToGateway.Order order, @Nullable Ticket ticket, int bytes) {
@@ -163,14 +169,25 @@ final class Requests {
 
     private void open(Open open, Confirmation confirmation, int bytes) {
         List<String> names = open.names();
-        if (admit(open.request(), bytes, problemWithNames(names))) {
+        Problem problem = problemWithNames(names);
+        if (problem == null && open.filler() != 0) {
+            problem = closedShares.toFill(names, caller.identity());
+        }
+        if (admit(open.request(), bytes, problem)) {
             // An open that is held back keeps its room in the budget.
             Answer<List<ShareEntry>> joining =
                     answer(open.request(), bytes, shares -> join(open.request(), shares, List.of()));
             Answer<List<ShareEntry>> found =
-                    Answer.of(shares -> referrals.admit(shares, () -> joining.accept(shares)), joining::fail);
+joining.after(shares -> {
+                Problem closed = forAnOperator ? null : ClosedShares.toUse(shares, open.filler());
+                if (closed == null) {
+                    referrals.admit(shares, () -> joining.accept(shares));
+                } else {
+                    joining.fail(closed);
+                }
+            });
             if (open.create()) {
-                findOrCreate(names, confirmation, found);
+                findOrCreate(names, open.filler(), confirmation, found);
             } else {
                 services.catalog().find(names, false, loop, found);
             }
@@ -209,12 +226,12 @@ final class Requests {
     }
 
     /** The shares that the identity may not create must exist already. They are never in a request to create, as one may be deleted meanwhile. */
-    private void findOrCreate(List<String> names, Confirmation confirmation, Answer<List<ShareEntry>> found) {
+    private void findOrCreate(List<String> names, long filler, Confirmation confirmation, Answer<List<ShareEntry>> found) {
         List<String> uncreatable = names.stream()
                 .filter(name -> !caller.identity().may(Right.WRITE, name))
                 .toList();
         if (uncreatable.isEmpty()) {
-            services.catalog().create(names, confirmation, loop, found);
+            services.catalog().create(names, filler, confirmation, loop, found);
             return;
         }
         List<String> creatable = names.stream()
@@ -227,7 +244,7 @@ final class Requests {
         Runnable findAll = () -> services.catalog().find(names, false, loop, Answer.of(found::accept, onProblem));
         Runnable create = creatable.isEmpty()
                 ? findAll
-                : () -> services.catalog().create(creatable, confirmation, loop, found.after(created -> findAll.run()));
+                : () -> services.catalog().create(creatable, filler, confirmation, loop, found.after(created -> findAll.run()));
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
@@ -329,6 +346,21 @@ final class Requests {
                         .toList();
                 caller.send(new ToProcess.ShareNames(list.request(), readable));
             }));
+        }
+    }
+
+    private void listClosed(ToGateway.ListClosed list, int bytes) {
+        if (admit(list.request(), bytes, null)) {
+            closedShares.list(caller.identity(), answer(list.request(), bytes, shares -> caller.send(new ToProcess.ClosedShares(list.request(), shares))));
+        }
+    }
+
+    private void endFilling(ToGateway.EndFilling end, int bytes) {
+        Problem tooMany = end.shares().size() > Shares.MAX_SHARES
+                ? new Problem(Code.INVALID, "a cluster has at most " + Shares.MAX_SHARES + " shares")
+                : null;
+        if (admit(end.request(), bytes, tooMany)) {
+            closedShares.reopen(end.shares(), caller.identity(), answer(end.request(), bytes, done -> caller.send(new ToProcess.Done(end.request()))));
         }
     }
 

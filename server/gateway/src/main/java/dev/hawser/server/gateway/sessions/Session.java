@@ -458,7 +458,9 @@ final class Session implements Caller, Fetches.Reader {
 
     @Override
     public @Nullable Problem problemWith(ShareEntry share) {
-        return Rights.toOpen(identity, operators, List.of(share), services.catalog());
+        Problem problem = Rights.toOpen(identity, operators, List.of(share), services.catalog());
+        boolean mayBeKeptOut = share.isClosed() && !operators && frames.shares().get(share.id()) == null;
+        return problem == null && mayBeKeptOut ? ClosedShares.toUse(List.of(share), 0) : problem;
     }
 
     @Override
