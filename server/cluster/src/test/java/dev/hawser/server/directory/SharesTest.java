@@ -63,7 +63,7 @@ class SharesTest {
     }
 
     private static Shares create(Shares shares, String name) {
-        return shares.create(List.of(name), unused -> 0, List.of(1, 2, 3), SharePlacement.NEIGHBOURS, Indexes.NONE);
+        return shares.create(List.of(name), unused -> 0, 0, List.of(1, 2, 3), SharePlacement.NEIGHBOURS, Indexes.NONE);
     }
 
     private static Slice update(Shares shares, long knownRevision) {
