@@ -80,6 +80,8 @@ class TokensTest {
         story.await(office.hawser().adminAsync("create-index", Json.write(index)));
         story.await(office.hawser()
                 .runAsync(tx -> office.share(SHARE).map("slots", Box.class).put(tx, "a", new Box("7"))));
+        office.hawser().fillAs(7);
+        story.await(office.hawser().createAsync(List.of("half-filled")));
         story.cluster.meshes().tap((from, to, parcel) -> {
             if (from == gateway.id()) {
                 passedOn.addAll(Wiretap.unpack(to, parcel));
