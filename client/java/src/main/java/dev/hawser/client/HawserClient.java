@@ -1,8 +1,5 @@
 package dev.hawser.client;
 
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.ConnectionState;
 import dev.hawser.Feed;
 import dev.hawser.FeedCommit;
@@ -40,7 +37,10 @@ import dev.hawser.client.remote.FetchCall;
 import dev.hawser.client.threads.ListenerFailures;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -202,7 +202,8 @@ public final class HawserClient implements Hawser {
     /** Lists the closed shares that it may read. */
     public List<ClosedShare> closedShares() {
         return canCloseShares()
-                ? await(() -> engine.questions.ask(ToGateway.ListClosed::new, ToProcess.ClosedShares.class)).shares()
+                ? await(() -> engine.questions.ask(ToGateway.ListClosed::new, ToProcess.ClosedShares.class))
+                        .shares()
                 : List.of();
     }
 

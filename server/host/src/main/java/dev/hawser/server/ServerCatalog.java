@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.directory.Command;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
@@ -9,6 +8,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -316,14 +316,17 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+    public void create(
+            List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
         control.loop().execute(() -> finder.create(names, filler, confirmation, answer.on(loop)));
     }
 
     @Override
     public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
         Answer<Boolean> onLoop = answer.on(loop);
-        control.loop().execute(() -> control.client().submit(new Command.EndFilling(shares), onLoop.after(directory -> onLoop.accept(true))));
+        control.loop()
+                .execute(() -> control.client()
+                        .submit(new Command.EndFilling(shares), onLoop.after(directory -> onLoop.accept(true))));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.hawser.launch;
 
-import dev.hawser.kernel.wire.ToGateway.EndFilling;
-import dev.hawser.kernel.wire.ToGateway.ListClosed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -32,6 +30,7 @@ import dev.hawser.kernel.wire.ToGateway.Bookmarks;
 import dev.hawser.kernel.wire.ToGateway.Close;
 import dev.hawser.kernel.wire.ToGateway.Confirm;
 import dev.hawser.kernel.wire.ToGateway.Delete;
+import dev.hawser.kernel.wire.ToGateway.EndFilling;
 import dev.hawser.kernel.wire.ToGateway.EndTurn;
 import dev.hawser.kernel.wire.ToGateway.Fetch;
 import dev.hawser.kernel.wire.ToGateway.Find;
@@ -44,6 +43,7 @@ import dev.hawser.kernel.wire.ToGateway.Keep;
 import dev.hawser.kernel.wire.ToGateway.KeepLease;
 import dev.hawser.kernel.wire.ToGateway.KeepPosition;
 import dev.hawser.kernel.wire.ToGateway.Leave;
+import dev.hawser.kernel.wire.ToGateway.ListClosed;
 import dev.hawser.kernel.wire.ToGateway.ListConsumers;
 import dev.hawser.kernel.wire.ToGateway.ListShares;
 import dev.hawser.kernel.wire.ToGateway.Locate;

@@ -146,7 +146,10 @@ public sealed interface ToGateway extends Message {
 
         @Override
         public void write(ByteWriter out) {
-            out.writeByte(filler == 0 ? 2 : 180).writeVarint(request).writeStrings(names).writeBoolean(create);
+            out.writeByte(filler == 0 ? 2 : 180)
+                    .writeVarint(request)
+                    .writeStrings(names)
+                    .writeBoolean(create);
             if (filler != 0) {
                 out.writeLong(filler);
             }

@@ -245,7 +245,9 @@ class WireVectorsTest {
         messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
         messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
-        messages.put("closedShares", new ToProcess.ClosedShares(2, List.of(new ClosedShare(new ListedShare(300, "yard/A", 2), -2))));
+        messages.put(
+                "closedShares",
+                new ToProcess.ClosedShares(2, List.of(new ClosedShare(new ListedShare(300, "yard/A", 2), -2))));
         var consumer = new ConsumerEntry("billing", 300, "yard/*", 5, "ann", POSITION);
         messages.put("consumers", new ToProcess.Consumers(2, -2, 300, List.of(consumer), List.of(299L)));
         messages.put("feedPage", new ToProcess.FeedPage(2, pageWithARecord()));

@@ -228,7 +228,7 @@ public sealed interface Command extends Message {
                     .create(
                             names,
                             name -> restored.getOrDefault(name, next),
- filler,
+                            filler,
                             groupsOf(state.layout()),
                             directory.placement(),
                             directory.indexes())));

@@ -58,7 +58,8 @@ public record ShareEntry(
     }
 
     ShareEntry moving(int to, boolean calledOff) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt, filler);
+        return new ShareEntry(
+                id, name, generation, group, firstGroup, moves, to, calledOff, deleting, deletionAskedAt, filler);
     }
 
     /** Returns the entry as it will be once the move under way has left the share in that group. */
@@ -67,7 +68,8 @@ public record ShareEntry(
     }
 
     ShareEntry placed(int in, int endedMoves, int to) {
-        return new ShareEntry(id, name, generation, in, firstGroup, endedMoves, to, false, deleting, deletionAskedAt, filler);
+        return new ShareEntry(
+                id, name, generation, in, firstGroup, endedMoves, to, false, deleting, deletionAskedAt, filler);
     }
 
     ShareEntry beingDeleted() {
@@ -76,11 +78,13 @@ public record ShareEntry(
     }
 
     ShareEntry withDeletionAskedAt(long time) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, time, filler);
+        return new ShareEntry(
+                id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, time, filler);
     }
 
     ShareEntry withFiller(long next) {
-        return new ShareEntry(id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, deletionAskedAt, next);
+        return new ShareEntry(
+                id, name, generation, group, firstGroup, moves, movingTo, callingOff, deleting, deletionAskedAt, next);
     }
 
     public boolean isClosed() {

@@ -1,6 +1,5 @@
 package dev.hawser.server.directory;
 
-import java.util.Objects;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -218,7 +218,10 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes).deal(missing, placement).stream().map(share -> share.withFiller(filler)).toList());
+                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes)
+                        .deal(missing, placement).stream()
+                                .map(share -> share.withFiller(filler))
+                                .toList());
     }
 
     /** Opens those of the shares that are closed. */

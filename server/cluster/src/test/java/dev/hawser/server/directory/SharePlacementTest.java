@@ -92,7 +92,8 @@ class SharePlacementTest {
         for (int from = 0; from < names.size(); from += atOnce) {
             shares = shares.create(
                     names.subList(from, Math.min(names.size(), from + atOnce)),
-                    name -> 0, 0,
+                    name -> 0,
+                    0,
                     upTo(groups),
                     placement,
                     Indexes.NONE);

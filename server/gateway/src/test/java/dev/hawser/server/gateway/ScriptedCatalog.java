@@ -240,7 +240,8 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
-    public void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
+    public void create(
+            List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer) {
         find(names, true, loop, answer);
     }
 

@@ -345,7 +345,9 @@ final class StatusDigest {
             problems.add(
                     ("an import or a restore keeps %d shares closed, such as %s, and the feeds and indexes that cover them wait."
                                     + " If it was interrupted, run it again or delete them. After a restore, run 'hawser reopen'")
-                            .formatted(filling.size(), String.join(", ", filling.subList(0, Math.min(5, filling.size())))));
+                            .formatted(
+                                    filling.size(),
+                                    String.join(", ", filling.subList(0, Math.min(5, filling.size())))));
         }
         for (IndexEntry index : directory.indexes().all()) {
             List<ShareEntry> strays = index.straysAmong(directory.shares());

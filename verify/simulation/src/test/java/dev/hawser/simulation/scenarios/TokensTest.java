@@ -113,7 +113,9 @@ class TokensTest {
                 new Row(new ToGateway.Locate(1, SHARE), FORBIDDEN),
                 new Row(new ToGateway.Keep(1, List.of(SHARE)), FORBIDDEN),
                 new Row(new ToGateway.EndFilling(1, List.of(share)), FORBIDDEN),
-                new Row(new ToGateway.ListClosed(1), isEmpty(ToProcess.ClosedShares.class, ToProcess.ClosedShares::shares)),
+                new Row(
+                        new ToGateway.ListClosed(1),
+                        isEmpty(ToProcess.ClosedShares.class, ToProcess.ClosedShares::shares)),
                 new Row(new ToGateway.Delete(1, share), FORBIDDEN),
                 new Row(
                         new ToGateway.Fetch(1, SHARE, ToGateway.Fetch.ANY_GENERATION, 0, true, Selection.of(key)),

@@ -57,7 +57,8 @@ public final class ShareFinder {
             return new Command.CreateShares(
                     wanted.stream().map(Wanted::name).toList(),
                     partOfRestore ? wanted.stream().map(Wanted::generation).toList() : List.of(),
-                    partOfRestore ? List.of() : lostGroups, filler);
+                    partOfRestore ? List.of() : lostGroups,
+                    filler);
         }
 
         List<ShareEntry> in(Directory directory, boolean create) {

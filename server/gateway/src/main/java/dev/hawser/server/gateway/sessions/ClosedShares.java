@@ -1,8 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.directory.Shares;
-import java.util.Objects;
-import java.util.NavigableSet;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ClosedShare;
@@ -11,9 +8,12 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.Shares;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +60,8 @@ record ClosedShares(Catalog catalog, Loop loop) {
         NavigableSet<Integer> ids = page.page().names().navigableKeySet();
         catalog.read(afresh, loop, answer.after(directory -> {
             Shares known = directory.shares();
-            Problem problem = toUse(ids.stream().map(known::get).filter(Objects::nonNull).toList(), 0);
+            Problem problem =
+                    toUse(ids.stream().map(known::get).filter(Objects::nonNull).toList(), 0);
             if (problem != null) {
                 answer.fail(problem);
             } else if (ids.last() > known.highestId() && !afresh) {

@@ -136,7 +136,12 @@ final class Requests {
     }
 
     private void askHistory(ToGateway.FeedRequest request, Answer<ToProcess> answer) {
-        new FeedRequests(services.history(), caller.identity(), wireVersion, forAnOperator ? answer : closedShares.withholdingHistory(answer)).take(request);
+        new FeedRequests(
+                        services.history(),
+                        caller.identity(),
+                        wireVersion,
+                        forAnOperator ? answer : closedShares.withholdingHistory(answer))
+                .take(request);
     }
 
     private void take(ToGateway.Order order, @Nullable Ticket ticket, int bytes) {
@@ -177,8 +182,7 @@ final class Requests {
             // An open that is held back keeps its room in the budget.
             Answer<List<ShareEntry>> joining =
                     answer(open.request(), bytes, shares -> join(open.request(), shares, List.of()));
-            Answer<List<ShareEntry>> found =
-joining.after(shares -> {
+            Answer<List<ShareEntry>> found = joining.after(shares -> {
                 Problem closed = forAnOperator ? null : ClosedShares.toUse(shares, open.filler());
                 if (closed == null) {
                     referrals.admit(shares, () -> joining.accept(shares));
@@ -226,7 +230,8 @@ joining.after(shares -> {
     }
 
     /** The shares that the identity may not create must exist already. They are never in a request to create, as one may be deleted meanwhile. */
-    private void findOrCreate(List<String> names, long filler, Confirmation confirmation, Answer<List<ShareEntry>> found) {
+    private void findOrCreate(
+            List<String> names, long filler, Confirmation confirmation, Answer<List<ShareEntry>> found) {
         List<String> uncreatable = names.stream()
                 .filter(name -> !caller.identity().may(Right.WRITE, name))
                 .toList();
@@ -244,7 +249,8 @@ joining.after(shares -> {
         Runnable findAll = () -> services.catalog().find(names, false, loop, Answer.of(found::accept, onProblem));
         Runnable create = creatable.isEmpty()
                 ? findAll
-                : () -> services.catalog().create(creatable, filler, confirmation, loop, found.after(created -> findAll.run()));
+                : () -> services.catalog()
+                        .create(creatable, filler, confirmation, loop, found.after(created -> findAll.run()));
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
     }
 
@@ -351,7 +357,12 @@ joining.after(shares -> {
 
     private void listClosed(ToGateway.ListClosed list, int bytes) {
         if (admit(list.request(), bytes, null)) {
-            closedShares.list(caller.identity(), answer(list.request(), bytes, shares -> caller.send(new ToProcess.ClosedShares(list.request(), shares))));
+            closedShares.list(
+                    caller.identity(),
+                    answer(
+                            list.request(),
+                            bytes,
+                            shares -> caller.send(new ToProcess.ClosedShares(list.request(), shares))));
         }
     }
 
@@ -360,7 +371,10 @@ joining.after(shares -> {
                 ? new Problem(Code.INVALID, "a cluster has at most " + Shares.MAX_SHARES + " shares")
                 : null;
         if (admit(end.request(), bytes, tooMany)) {
-            closedShares.reopen(end.shares(), caller.identity(), answer(end.request(), bytes, done -> caller.send(new ToProcess.Done(end.request()))));
+            closedShares.reopen(
+                    end.shares(),
+                    caller.identity(),
+                    answer(end.request(), bytes, done -> caller.send(new ToProcess.Done(end.request()))));
         }
     }
 

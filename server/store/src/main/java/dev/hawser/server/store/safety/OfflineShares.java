@@ -177,7 +177,17 @@ public final class OfflineShares {
                 ? 0
                 : entry.movingTo();
         var settled = new ShareEntry(
-                id, entry.name(), entry.generation(), best.group, entry.firstGroup(), moves, movingTo, false, false, 0, entry.filler());
+                id,
+                entry.name(),
+                entry.generation(),
+                best.group,
+                entry.firstGroup(),
+                moves,
+                movingTo,
+                false,
+                false,
+                0,
+                entry.filler());
         outcomes.add(new Outcome(settled, possibleHolders, ended > best.moves ? endedIn : 0, listed == null));
     }
 
