@@ -47,6 +47,7 @@
     <module>verify/kotlin</module>
     <module>cli</module>
     <module>verify/tools</module>
+    <module>verify/suite</module>
     <module>deploy</module>
   </modules>
 
@@ -251,6 +252,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- For the script 'test' in Hawser's root folder. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <!-- For @ExpectedToFail, which marks the test of a bug that is still open. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
@@ -268,6 +275,10 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.11.0</version>
+        </plugin>
         <plugin>
           <artifactId>maven-assembly-plugin</artifactId>
           <version>3.8.0</version>
@@ -384,6 +395,13 @@
             </configuration>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- mvn -Plint test-compile: compiles into a folder of its own, so that the linters can run beside the tests. -->
+      <id>lint</id>
+      <build>
+        <directory>${project.basedir}/target/lint</directory>
       </build>
     </profile>
     <profile>

@@ -20,6 +20,8 @@ class VersionsTest {
                     docs/spring.md                           | <version>%s</version>
                     """)
     void aFileNamesThisRelease(String file, String text) throws IOException {
-        assertThat(Files.readString(Path.of("..", file))).contains(text.formatted(System.getProperty("release")));
+        String release = Files.readString(Path.of("../pom.xml")).split("</?version>", 3)[1];
+
+        assertThat(Files.readString(Path.of("..", file))).contains(text.formatted(release));
     }
 }

@@ -1,13 +1,17 @@
 package dev.hawser.web;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -15,38 +19,48 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks, builds and tests the npm packages. What this machine lacks the tools for is skipped, with a notice. */
 class TypeScriptTest {
-    private static final int LIMIT_MINUTES = 8;
+    private static final int LIMIT_MINUTES = 20;
     private static final Pattern NODE_VERSION = Pattern.compile("v(\\d+)\\.(\\d+)");
     private static final List<String> BROWSERS = List.of("chromium", "chromium-browser", "google-chrome");
 
+    /** Several JVMs run parts of this class at once, so one of them builds while the others wait. */
     @BeforeAll
-    static void tellTheTestsHowToStartJava() throws IOException {
-        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Files.write(Path.of("target/java-command.txt"), List.of(java, "-cp", System.getProperty("java.class.path")));
+    static void build() throws Exception {
+        skipUnless(hasNode(), "the TypeScript client and the console, which need npm and Node 20.19 or later");
+        try (var lock = FileChannel.open(Path.of("target/build.lock"), CREATE, WRITE)) {
+            lock.lock();
+            run("examples/console/build");
+            String java =
+                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
+            Path next = Files.write(
+                    Path.of("target/java-command.next"), List.of(java, "-cp", System.getProperty("java.class.path")));
+            Files.move(next, Path.of("target/java-command.txt"), StandardCopyOption.ATOMIC_MOVE);
+        }
     }
 
     @Test
-    void theClientWorksAgainstARealCluster() throws Exception {
-        build();
+    void thePackagesPassTheFormatterTheLinterAndTheTypeChecker() throws Exception {
         run("npm", "run", "check");
-        run("npm", "test", "--workspace", "client/typescript");
     }
 
-    @Test
-    void theConsoleAndTheReactExampleWorkInABrowser() throws Exception {
-        build();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void theClientWorksAgainstARealCluster(int shard) throws Exception {
+        run("npm", "test", "--workspace", "client/typescript", "--", "--shard=" + shard + "/12", "--maxWorkers=1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"examples/console", "examples/react"})
+    void thePageWorksInABrowser(String workspace) throws Exception {
         boolean hasBrowser =
                 System.getenv("CHROMIUM") != null || BROWSERS.stream().anyMatch(TypeScriptTest::isOnPath);
         skipUnless(hasBrowser, "the browser tests, which need Chromium on the PATH or named by $CHROMIUM");
-        run("npm", "test", "--workspace", "examples/console", "--workspace", "examples/react");
-    }
-
-    private static void build() throws Exception {
-        skipUnless(hasNode(), "the TypeScript client and the console, which need npm and Node 20.19 or later");
-        run("examples/console/build");
+        run("npm", "test", "--workspace", workspace);
     }
 
     private static boolean hasNode() throws IOException {
@@ -73,7 +87,7 @@ class TypeScriptTest {
     }
 
     private static void run(String... command) throws Exception {
-        Path log = Path.of("target/last-command.log");
+        Path log = Files.createTempFile(Path.of("target"), "command", ".log");
         var builder = new ProcessBuilder(command)
                 .directory(new File("../.."))
                 .redirectErrorStream(true)
@@ -86,6 +100,7 @@ class TypeScriptTest {
             process.destroy();
         }
         System.out.print(Files.readString(log));
+        Files.delete(log);
         assertThat(process.waitFor())
                 .as("the exit code of %s", String.join(" ", command))
                 .isZero();

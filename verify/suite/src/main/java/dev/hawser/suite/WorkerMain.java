@@ -1,0 +1,147 @@
+package dev.hawser.suite;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.junit.platform.engine.DiscoverySelector;
+import org.junit.platform.engine.TestExecutionResult;
+import org.junit.platform.engine.discovery.DiscoverySelectors;
+import org.junit.platform.engine.support.descriptor.MethodSource;
+import org.junit.platform.launcher.Launcher;
+import org.junit.platform.launcher.LauncherDiscoveryRequest;
+import org.junit.platform.launcher.TestExecutionListener;
+import org.junit.platform.launcher.TestIdentifier;
+import org.junit.platform.launcher.TestPlan;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+
+/**
+ * The other end of a {@link Worker}, with one module's class path and folder. It reads an order from each line of its
+ * input, and answers in marked lines of its output, between whatever the tests print.
+ */
+final class WorkerMain {
+    /** How many cases a method has is not known before it runs, so a part names all of its cases up to this. */
+    private static final int MOST_CASES = 20_000;
+
+    private static final PrintStream OUT = System.out;
+
+    private WorkerMain() {}
+
+    public static void main(String[] arguments) throws IOException {
+        var orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+        System.setIn(InputStream.nullInputStream());
+        Launcher launcher = LauncherFactory.create();
+        for (String order = orders.readLine(); order != null; order = orders.readLine()) {
+            if (order.equals(Worker.LIST)) {
+                list(launcher);
+            } else {
+                String[] fields = order.split("\t", -1);
+                run(launcher, fields[0], Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+            }
+            answer(Worker.DONE, "");
+        }
+        System.exit(0);
+    }
+
+    private static void list(Launcher launcher) {
+        TestPlan plan = launcher.discover(
+                request(DiscoverySelectors.selectClasspathRoots(Set.of(Path.of("target/test-classes")))));
+        for (TestIdentifier engine : plan.getRoots()) {
+            for (TestIdentifier top : plan.getChildren(engine)) {
+                for (TestIdentifier test : plan.getDescendants(top)) {
+                    if (test.getSource().orElse(null) instanceof MethodSource method) {
+                        boolean isOrdered = Arrays.stream(method.getJavaClass().getAnnotations())
+                                .anyMatch(
+                                        mark -> mark.annotationType().getName().endsWith(".TestMethodOrder"));
+                        var found = new TestMethod(
+                                top.getLegacyReportingName(), nameOf(method), test.isContainer(), isOrdered);
+                        answer(Worker.FOUND, found.toLine());
+                    }
+                }
+            }
+        }
+    }
+
+    private static void run(Launcher launcher, String test, int part, int parts) {
+        DiscoverySelector selector =
+                test.contains("#") ? DiscoverySelectors.selectMethod(test) : DiscoverySelectors.selectClass(test);
+        if (parts > 1) {
+            int[] cases = IntStream.iterate(part, index -> index < MOST_CASES, index -> index + parts)
+                    .toArray();
+            selector = DiscoverySelectors.selectIteration(selector, cases);
+        }
+        launcher.execute(request(List.of(selector)), new Reporter());
+    }
+
+    private static LauncherDiscoveryRequest request(List<? extends DiscoverySelector> selectors) {
+        return LauncherDiscoveryRequestBuilder.request().selectors(selectors).build();
+    }
+
+    private static String nameOf(MethodSource method) {
+        return "%s#%s(%s)".formatted(method.getClassName(), method.getMethodName(), method.getMethodParameterTypes());
+    }
+
+    private static void answer(String kind, String text) {
+        OUT.print(Worker.MARK + kind + " " + text.replace('\n', ' ') + "\n");
+        OUT.flush();
+    }
+
+    private static final class Reporter implements TestExecutionListener {
+        private final Map<TestIdentifier, Long> startNanos = new ConcurrentHashMap<>();
+
+        @Override
+        public void testPlanExecutionStarted(TestPlan plan) {
+            if (!plan.containsTests()) {
+                answer(Worker.FAILED, "JUnit finds no test of that name");
+            }
+        }
+
+        @Override
+        public void executionStarted(TestIdentifier test) {
+            startNanos.put(test, System.nanoTime());
+        }
+
+        @Override
+        public void executionSkipped(TestIdentifier test, String reason) {
+            answer(Worker.SKIPPED, title(test) + ": " + reason);
+        }
+
+        @Override
+        public void executionFinished(TestIdentifier test, TestExecutionResult result) {
+            String cause = result.getThrowable().map(Throwable::getMessage).orElse("");
+            switch (result.getStatus()) {
+                case SUCCESSFUL -> {
+                    if (test.isTest()) {
+                        answer(Worker.PASSED, title(test));
+                    }
+                }
+                case ABORTED -> answer(Worker.SKIPPED, title(test) + ": " + cause);
+                case FAILED -> {
+                    answer(Worker.FAILED, title(test));
+                    result.getThrowable().ifPresent(failure -> failure.printStackTrace(OUT));
+                }
+            }
+            if (test.isTest() && test.getSource().orElse(null) instanceof MethodSource method) {
+                double seconds = (System.nanoTime() - startNanos.getOrDefault(test, System.nanoTime())) / 1e9;
+                answer(Worker.TOOK, seconds + " " + nameOf(method));
+            }
+        }
+
+        private static String title(TestIdentifier test) {
+            String name = test.getLegacyReportingName();
+            String shown = test.getDisplayName();
+            return name.endsWith("]") ? name + " " + shown.substring(0, Math.min(shown.length(), 100)) : name;
+        }
+    }
+}
