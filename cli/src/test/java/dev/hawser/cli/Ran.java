@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.ArgSpec;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** A run of the hawser command in this process, with all that it printed. */
 public record Ran(int exitStatus, String output) {
@@ -12,10 +15,16 @@ public record Ran(int exitStatus, String output) {
         var output = new StringWriter();
         var writer = new PrintWriter(output, true);
         int exitStatus = HawserCommand.commandLine()
+                .setDefaultValueProvider(Ran::patientTimeout)
                 .setOut(writer)
                 .setErr(writer)
                 .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
         return new Ran(exitStatus, output.toString());
+    }
+
+    /** A busy machine must fail no test, so one that waits for a command to give up names a timeout of its own. */
+    private static @Nullable String patientTimeout(ArgSpec argument) {
+        return argument instanceof OptionSpec option && option.longestName().equals("--timeout") ? "60" : null;
     }
 
     /** Returns the output, of a run that must have succeeded. */

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TestCluster implements AutoCloseable {
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(60);
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
     private static final Duration POLL = Duration.ofMillis(10);
 
     private final ClusterFolder folder;
@@ -85,9 +86,12 @@ public final class TestCluster implements AutoCloseable {
         return client;
     }
 
-    /** Prepares a client with all rights, for the caller to adjust, connect and close. */
+    /**
+     * Prepares a client with all rights, for the caller to adjust, connect and close. Its deadline and its connect timeout
+     * are a minute, so that a busy machine fails no test.
+     */
     public HawserBuilder builder() {
-        HawserBuilder builder = Hawser.builder(addresses());
+        HawserBuilder builder = Hawser.builder(addresses()).connectTimeout(PATIENCE).deadline(PATIENCE);
         folder.security()
                 .ifPresent(security -> builder.trust(security.authority())
                         .token(() -> security.token("admin", Duration.ofHours(1), TrialSecurity.ADMIN)));

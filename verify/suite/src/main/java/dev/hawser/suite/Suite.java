@@ -90,7 +90,7 @@ public final class Suite {
             List<TestMethod> methods = report.all(Worker.FOUND).stream()
                     .map(TestMethod::parse)
                     .filter(method ->
-                            wanted.matcher(module + " " + method.name()).find())
+                            wanted.matcher(module + " " + method.topClass()).find())
                     .toList();
             queue.add(module, methods, expected);
             return true;

@@ -42,7 +42,7 @@ public final class Rig implements BeforeAllCallback, BeforeEachCallback, AfterEa
         this.plan = tapped ? small.router(wiretap::route) : small;
     }
 
-    /** The wiretap runs in the test's own process, whose pauses cut every link. A test that demands no election must do without it. */
+    /** The wiretap runs in the test's own process, whose pauses cut every link. A test that keeps that process busy does without it. */
     public static Rig withoutWiretap(ClusterPlan plan) {
         return new Rig(plan, false);
     }
