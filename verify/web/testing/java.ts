@@ -17,8 +17,7 @@ export class JavaProgram {
   #onNews = () => {};
 
   constructor(mainClass: string, args: string[], jvmOptions: string[] = []) {
-    if (!existsSync(COMMAND_FILE))
-      throw new Error("Run './test verify/web' once, to build what these tests start.");
+    if (!existsSync(COMMAND_FILE)) throw new Error("Run './test verify/web' once, to build what these tests start.");
     const [java, ...classPath] = readFileSync(COMMAND_FILE, 'utf8').trim().split('\n');
     this.#process = spawn(java!, [...classPath, '-Xmx512m', ...jvmOptions, `dev.hawser.web.${mainClass}`, ...args]);
     this.#process.stdin.on('error', () => {}); // It has ended, which the next read reports.

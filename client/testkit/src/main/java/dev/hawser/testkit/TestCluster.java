@@ -91,7 +91,8 @@ public final class TestCluster implements AutoCloseable {
      * are a minute, so that a busy machine fails no test.
      */
     public HawserBuilder builder() {
-        HawserBuilder builder = Hawser.builder(addresses()).connectTimeout(PATIENCE).deadline(PATIENCE);
+        HawserBuilder builder =
+                Hawser.builder(addresses()).connectTimeout(PATIENCE).deadline(PATIENCE);
         folder.security()
                 .ifPresent(security -> builder.trust(security.authority())
                         .token(() -> security.token("admin", Duration.ofHours(1), TrialSecurity.ADMIN)));

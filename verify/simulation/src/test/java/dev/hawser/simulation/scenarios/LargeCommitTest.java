@@ -54,7 +54,8 @@ class LargeCommitTest {
         assertThat(story.await(commit)).isInstanceOf(Outcome.Committed.class);
         story.passMillis(5_000);
         assertThat(story.shares)
-                .allMatch(share -> manifest(console, share).size(console.hawser().snapshot()) == OBJECTS_PER_SHARE);
+                .allMatch(
+                        share -> manifest(console, share).size(console.hawser().snapshot()) == OBJECTS_PER_SHARE);
         assertThat(busy).as("the leaders that were held up").hasSize(3);
         assertThat(terms(operator.awaitStatus(ClusterStatus::settled))).isEqualTo(termsBefore);
     }
