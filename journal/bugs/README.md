@@ -33,6 +33,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A nearly full disk gives up history that a consumer has not read](a-full-disk-drops-unread-history.md) | K13 | lost data | fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
 | [A job is taken unseen, in TypeScript](a-job-is-taken-unseen-in-typescript.md) | none | lost data | fixed |
+| [A copy by JSON into an empty collection turns an instant into text](a-json-copy-into-an-empty-collection-changes-types.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
 | [A delete that has given up strikes a share that HTTP has since created](a-late-delete-strikes-a-share-that-http-created.md) | none | lost data | fixed |
@@ -72,7 +73,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Another program's move or edit turns a Kotlin field's null into its default](a-stored-null-turns-into-a-default.md) | none | lost data | fixed |
 | [After a force, a target confirms commits on a share that has yet to arrive, and then halts](a-target-serves-a-share-before-it-arrives.md) | none | lost data | fixed |
 | [A timeout on an asynchronous stage fired though the transaction had committed](a-timeout-on-an-async-stage-drops-a-commit.md) | a tester | lost data | fixed |
-| [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | partly fixed |
+| [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
@@ -176,6 +177,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a recovery that loses a move, a unique index lets duplicates in](a-lossy-recovery-splits-a-unique-index.md) | none | wrong answer | fixed |
 | [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
 | [During a merge, a consumer is told of a loss that did not happen](a-merge-tells-a-consumer-of-a-loss.md) | none | wrong answer | fixed |
+| [A misspelt or renamed field reads as missing in TypeScript](a-misspelt-typescript-field-reads-as-missing.md) | none | wrong answer | fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
@@ -217,6 +219,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A title that has the key's name is taken for the header](a-title-with-the-keys-name-is-taken-for-the-header.md) | none | wrong answer | fixed |
 | [A TypeScript decimal differs from the same decimal of Java or HTTP](a-typescript-decimal-differs-from-its-equal.md) | 51 | wrong answer | fixed |
 | [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
+| [A TypeScript index says "none" while it has left out an entry that it cannot read](a-typescript-index-says-none-beside-an-unreadable-entry.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
@@ -608,7 +611,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
 | [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | open |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
-| [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | open |
+| [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [The steps for adding a server do not wait for it to join](waiting-for-a-server-that-has-not-joined.md) | none | broken promise | fixed |

@@ -1,8 +1,6 @@
 # Without a shape, TypeScript refuses some programs of one version
 
-Reports: K33. Harm: broken promise. State: open.
-
-**For users.** TypeScript refuses some correct transactions, such as one that logs a field of a record, until you declare the record's shape.
+Reports: K33. Harm: broken promise. State: fixed.
 
 **Found by** [trying the clients](../trying-the-clients.md) on real servers.
 
@@ -10,7 +8,7 @@ Reports: K33. Harm: broken promise. State: open.
 
 **Cause.** Each makes the very calls of an old program that loses a field or a type, and TypeScript has no types at run time.
 
-**Why no design can do better.** Take a stored `{ number, hazard }`, and a transaction that deletes it and appends `{ number, at }` to a queue. In one program, the queue is a log of departures, and `hazard` is known. In another, both collections hold one type with an optional `at`, and `hazard` is a newer version's. The two compile to the same JavaScript and meet the same data, so a library must refuse both or let the second lose a field. Only something that the program declares at run time can tell them apart, and that is what a shape is.
+**Why no design without shapes can do better.** Take a stored `{ number, hazard }`, and a transaction that deletes it and appends `{ number, at }` to a queue. In one program, the queue is a log of departures, and `hazard` is known. In another, both collections hold one type with an optional `at`, and `hazard` is a newer version's. The two compile to the same JavaScript and meet the same data, so a library must refuse both or let the second lose a field. Only something that the program declares at run time can tell them apart, and that is what a shape is.
 
 No rule that refuses less is safe. That the process has once written a field does not show that it knows it, since a spread writes unknown fields too. That a built object has a field which the removed one lacks does not show another type, since an old program may add one.
 
@@ -18,6 +16,8 @@ Nor can the library watch which fields a program uses. A spread calls every gett
 
 **A clone meets it too.** The tester of the clients' record found that `put(structuredClone(read))` can be refused, against the promise that a clone changes nothing. Of 5,000 random values, 990 were, and each of those held a record with no fields. A clone counts as built, and a built record is taken for an edit only if it keeps some value. An empty one has none, so it looks just like an old program's copy of a neighbour whose fields that program does not know. Sparing it would let that copy through, so it is still refused.
 
-**Test.** "The same calls log a departure or lose a field, so they are refused until shapes tell which" in `edits.test.ts` runs that body without shapes, and with those of each program. "A program of one version can log the number of a box that it has read" and "a clone of a list with an empty record can be put back" are expected to fail.
+**Fix.** [A shape is now needed](../shapes-and-two-rules-in-typescript.md) to write or remove a record. Its absence is refused at the first write, whatever the data, so a program's own first test shows it, and the error prints a shape. With shapes, nothing is refused until a field that they lack is stored. A map's keys can have a shape too.
+
+**Test.** "A program of one version" in `unknown-fields.test.ts`, and "without a shape" in `shapes.test.ts`.
 
 **Review** of the argument, by a reader who did not write it. It holds: the two programs are the same JavaScript on the same data. Requiring a shape would only refuse both sooner. Where the line runs is a choice. The case of the expected failure committed under 0.4.0, so such a program must change, as the changelog says.

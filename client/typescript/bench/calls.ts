@@ -13,7 +13,7 @@ const box = (number: number) => ({
   weightKg: random(30_000),
   reefer: random(500) === 0,
 });
-type Box = ReturnType<typeof box>;
+const BOX = { number: 'string', vessel: 'string', weightKg: 'number', reefer: 'boolean' } as const;
 type Body = (tx: Transaction, turn: number) => unknown;
 
 /** Returns the mean microseconds of the calls that `hawser bench api` times in Java. A browser's clock is too coarse for medians. */
@@ -38,11 +38,11 @@ class Calls {
   ) {}
 
   async map(share: Share): Promise<void> {
-    const first = share.map<Box>('boxes');
+    const first = share.map('boxes').withShape(BOX);
     await this.#fill('map: put all', (tx, i) => first.put(tx, key(i), box(i)));
     share.close();
     await this.#time('open all', 1, () => this.hawser.open(share.name));
-    const boxes = this.hawser.snapshot().share(share.name).map<Box>('boxes');
+    const boxes = this.hawser.snapshot().share(share.name).map('boxes').withShape(BOX);
     await this.#read('map: get', (now) => boxes.get(now, this.#anyKey()));
     await this.#read('map: size', (now) => boxes.size(now));
     await this.#read('map: scan 100', (now) => boxes.scan(now, { from: this.#anyKey(), limit: 100 }));
@@ -82,7 +82,7 @@ class Calls {
   }
 
   async queue(share: Share): Promise<void> {
-    const gate = share.queue<Box>('gate');
+    const gate = share.queue('gate').withShape(BOX);
     await this.#fill('queue: append all', (tx, i) => gate.append(tx, box(i)));
     await this.#read('queue: peek', (now) => gate.peek(now));
     await this.#read('queue: size', (now) => gate.size(now));
@@ -91,7 +91,7 @@ class Calls {
   }
 
   async list(share: Share): Promise<void> {
-    const jobs = share.list<Box>('jobs');
+    const jobs = share.list('jobs').withShape(BOX);
     await this.#fill('list: append all', (tx, i) => jobs.append(tx, key(i), box(i)));
     await this.#read('list: get', (now) => jobs.get(now, this.#anyKey()));
     await this.#read('list: size', (now) => jobs.size(now));

@@ -21,6 +21,7 @@ import { requireWellFormed } from './kernel/keys.js';
 import { requireNumbers } from './kernel/writer.js';
 import { type Outcome, refused, type Resolution } from './outcomes.js';
 import type { SharedMap } from './collections/map.js';
+import { layoutOf, type Shape } from './values/shape.js';
 import { Lease } from './lease.js';
 import { type HistoryQuery, Past } from './past.js';
 import { keysOf, type Range } from './range.js';
@@ -155,13 +156,19 @@ export class Hawser extends Handle {
   /**
    * Asks an index that the servers keep for the entries whose field has the value, and resolves to them by share and key. No share need be open,
    * and those that the token may not read are left out. The answer is of one moment, which has every commit that was confirmed before the call.
-   * An operator makes such an index with `hawser index create`.
+   * An operator makes such an index with `hawser index create`. With a shape, the values are read as by a map that has it.
    */
-  find<V = unknown>(index: string, value: unknown): Promise<Match<V>[]> {
+  find<V = unknown>(index: string, value: unknown, shape?: NoInfer<Shape<V>>): Promise<Match<V>[]> {
     requireOutsideBody(
       'A body cannot look things up, as its commit would not be checked against that. Look up first, and follow the reference in the body.',
     );
-    return find(this.#engine.requests, index, value, this.#deadlineMs);
+    return find(
+      this.#engine.requests,
+      index,
+      value,
+      this.#deadlineMs,
+      shape === undefined ? undefined : layoutOf(shape),
+    );
   }
 
   /** @internal Returns another handle on a share that is open, without waiting for its copy to be current. */

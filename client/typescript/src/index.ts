@@ -61,6 +61,7 @@ export type { Share } from './share.js';
 export type { LongRunning, TransactionOptions } from './transaction/calls.js';
 export type { Transaction } from './transaction/draft.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
+export { asNew } from './values/marks.js';
 export type { Shape, Shaped } from './values/shape.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
 export type { Changes } from './view/changes.js';

@@ -6,6 +6,7 @@ import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
 import { Draft, type Transaction } from './transaction/draft.js';
 import { describeKey, KEY_CODECS, LEASE_NOTES, noteKeyOf } from './values/collection-keys.js';
 import { encodeObject } from './values/objects.js';
+import { ANY } from './values/shape.js';
 import { ShareIdentity } from './view/share-identity.js';
 import type { ReadContext } from './view/snapshot.js';
 
@@ -45,7 +46,7 @@ export class Lease<V> extends Handle {
       throw new RangeError(`A lease's key takes at most ${MAX_KEY_BYTES} bytes with its map's name.`);
     [this.#map, this.#key, this.#noteKey] = [map, key, noteKeyOf(entry.key)];
     const share = new ShareIdentity(entry.share, entry.generation, true);
-    this.#notes = new SharedMap(share, LEASE_NOTES, KEY_CODECS.string);
+    this.#notes = new SharedMap(share, LEASE_NOTES, KEY_CODECS.string, ANY);
     this.#keeper = engine.leases;
     this.#kept = { share, note: this.#notes.ref(this.#noteKey).key, token: this.#token, ttlMs };
     this.#keeper.keep(this.#kept);

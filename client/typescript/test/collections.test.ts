@@ -1,5 +1,6 @@
-import { expect, expectTypeOf, test } from 'vitest';
+import { expect, expectTypeOf, onTestFinished, test } from 'vitest';
 import { Decimal, follow, Instant, Opaque, type ReadContext, type Ref, type Transaction, Uuid } from '../src/index.js';
+import { OUTDATED } from '../src/values/marks.js';
 import { encodeObject } from '../src/values/objects.js';
 import { useCluster } from './support/cluster.js';
 import { putSlot } from './support/scripted-gateway.js';
@@ -14,7 +15,7 @@ async function start(name: string) {
 test('Java and TypeScript read what the other has written', async () => {
   await cluster.ask('write-cargo');
   const { hawser, share } = await start('cargo');
-  const items = share.map<{ weightKg: number; next: Ref }>('items', 'integer');
+  const items = share.map<{ weightKg: number; next: Ref }>('items', 'integer').withShape('any');
   const item = items.require(hawser.snapshot(), -1);
   expect(item).toEqual({
     name: 'Å ⚓',
@@ -46,7 +47,9 @@ test('both clients share sealed types, and keys that are records', async () => {
   await cluster.ask('write-jobs');
   const { hawser, share } = await start('cargo');
   type Job = { $type: 'Lift'; box: string } | { $type: 'Pause'; minutes: number };
-  const jobs = share.map<Job, [day: string, crane: number]>('jobs', 'tuple');
+  const jobs = share
+    .map<Job, [day: string, crane: number]>('jobs', 'tuple')
+    .withShape({ $type: 'string', box: 'string', minutes: 'number?' });
   expect([...jobs.scan(hawser.snapshot())]).toEqual([[['2027-01-05', 300], { $type: 'Lift', box: 'X' }]]);
 
   await hawser.transact((tx) => jobs.put(tx, ['2027-01-05', 300], { $type: 'Pause', minutes: 5 }));
@@ -57,11 +60,16 @@ test('both clients share sealed types, and keys that are records', async () => {
 
 test('a put that lacks a stored field is refused, and one that names it with null removes it', async () => {
   const { hawser, share } = await start('versions');
-  const newer = share.map<{ status: string; seal: string; note: string }>('boxes');
-  const older = share.map<{ status: string; note?: string | null }>('boxes');
+  const newer = share
+    .map<{ status: string; seal: string; note: string }>('boxes')
+    .withShape({ status: 'string', seal: 'string', note: 'string' });
+  const older = share
+    .map<{ status: string; note?: string | null }>('boxes')
+    .withShape({ status: 'string', note: 'string' });
   await hawser.transact((tx) => newer.put(tx, 'a', { status: 'in', seal: 'S1', note: 'dented' }));
 
   await expect(hawser.transact((tx) => older.put(tx, 'a', { status: 'out', note: null }))).rejects.toThrow("'seal'");
+  onTestFinished(() => OUTDATED.clear());
   await hawser.transact((tx) => older.put(tx, 'a', { ...older.require(tx, 'a'), status: 'out', note: null }));
 
   expect(newer.get(hawser.snapshot(), 'a')).toEqual({ status: 'out', seal: 'S1' });
@@ -69,11 +77,11 @@ test('a put that lacks a stored field is refused, and one that names it with nul
 
 test('a record replaces a plain value, also one that arrives after its snapshot', async () => {
   const { hawser, share } = await start('plain');
-  const slots = share.map<unknown>('slots');
-  await hawser.transact((tx) => slots.put(tx, 'a', 'empty'));
+  const [texts, slots] = [share.map('slots'), share.map('slots').withShape({ box: 'string' })];
+  await hawser.transact((tx) => texts.put(tx, 'a', 'empty'));
 
   await Promise.all([
-    hawser.transact((tx) => slots.put(tx, 'b', 'empty')),
+    hawser.transact((tx) => texts.put(tx, 'b', 'empty')),
     hawser.transact((tx) => ['a', 'b'].forEach((key) => slots.put(tx, key, { box: 'X' }))),
   ]);
 
@@ -82,7 +90,7 @@ test('a record replaces a plain value, also one that arrives after its snapshot'
 
 test('a record that 0.2.0 has put beside a plain value is read and updated as a record', async () => {
   const { hawser, share } = await start('migrated');
-  const slots = share.map<{ box: string }>('slots');
+  const slots = share.map<{ box: string }>('slots').withShape({ box: 'string' });
   const object = Uint8Array.of(...encodeObject('X'), ...encodeObject({ box: 'X' }));
   await hawser.transact((tx) => tx.writer('migrated').write({ ...putSlot('a', 'X'), kind: 'put', object }));
 
@@ -93,7 +101,9 @@ test('a record that 0.2.0 has put beside a plain value is read and updated as a 
 
 test('a record may have a field with the empty name', async () => {
   const { hawser, share } = await start('nameless');
-  const counts = share.map<Record<string, number | null>>('counts');
+  const counts = share
+    .map<Record<string, number | null>>('counts')
+    .withShape({ '': 'number?', a: 'number?', b: 'number?' });
   const steps: [Record<string, number | null>, object][] = [
     [
       { '': 3, a: 1 },
@@ -110,7 +120,7 @@ test('a record may have a field with the empty name', async () => {
 
 test('a field that is deleted from a record that was read is gone once that is put', async () => {
   const { hawser, share } = await start('deleting');
-  const boxes = share.map<{ status: string; note?: string }>('boxes');
+  const boxes = share.map<{ status: string; note?: string }>('boxes').withShape({ status: 'string', note: 'string' });
   await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', note: 'dented' }));
 
   await hawser.transact((tx) => {
@@ -140,7 +150,7 @@ test('a nested transaction fails with the outer one, on any connection and even 
 
 test('wrong keys and damaged objects give errors that name the key', async () => {
   const { hawser, share } = await start('errors');
-  const boxes = share.map<unknown>('boxes');
+  const boxes = share.map<unknown>('boxes').withShape('any');
   const cutShortFloat = new Opaque(Uint8Array.of(4, 1));
   await hawser.transact((tx) => (boxes.put(tx, 'a', { weight: cutShortFloat }), boxes.put(tx, 'b', 'sound')));
   const now = hawser.snapshot();
@@ -173,7 +183,7 @@ test('maps and sets are in the order of their keys, with the writes of the trans
 
 test('an update is checked by the leader, or here if the transaction has written the key', async () => {
   const { hawser, share } = await start('updates');
-  const boxes = share.map<{ status: string }>('boxes');
+  const boxes = share.map<{ status: string }>('boxes').withShape({ status: 'string' });
   const lift = (tx: Transaction) => boxes.update(tx, 'a', { set: { status: 'lifted' }, onlyIf: { status: 'in' } });
   const guardFailed = { status: 'aborted', reason: 'guardFailed', conflict: { share: 'updates', key: 'boxes/a' } };
 
@@ -188,7 +198,7 @@ test('an update is checked by the leader, or here if the transaction has written
 
 test('a guard for null holds for a null that Java has stored', async () => {
   const { hawser, share } = await start('stored-nulls');
-  const boxes = share.map<{ status: string; seals: unknown }>('boxes');
+  const boxes = share.map<{ status: string; seals: unknown }>('boxes').withShape({ status: 'string', seals: 'any' });
   await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', seals: new Opaque(Uint8Array.of(0)) }));
   const lift = (tx: Transaction) => boxes.update(tx, 'a', { set: { status: 'lifted' }, onlyIf: { seals: null } });
 
@@ -199,7 +209,9 @@ test('a guard for null holds for a null that Java has stored', async () => {
 
 test('a guard on a nested record or list holds whether or not a null is stored in it', async () => {
   const { hawser, share } = await start('nested-nulls');
-  const boxes = share.map<{ status: string; seal: unknown; seals: unknown }>('boxes');
+  const boxes = share
+    .map<{ status: string; seal: unknown; seals: unknown }>('boxes')
+    .withShape({ status: 'string', seal: 'any', seals: 'any' });
   const seal = { id: 'a', tags: new Opaque(Uint8Array.of(0)) };
   await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', seal, seals: [seal] }));
   const liftIf = async (onlyIf: object) =>
@@ -213,7 +225,7 @@ test('a guard on a nested record or list holds whether or not a null is stored i
 
 test('a zero that arithmetic has made negative is a zero like any other, and one that Java has stored is kept', async () => {
   const { hawser, share } = await start('zeros');
-  const boxes = share.map<{ kg: unknown; note?: string }>('boxes');
+  const boxes = share.map<{ kg: unknown; note?: string }>('boxes').withShape({ kg: 'number', note: 'string' });
   const javas = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));
   await hawser.transact((tx) => (boxes.put(tx, 'a', { kg: Math.round(-0.3) }), boxes.put(tx, 'b', { kg: javas })));
 

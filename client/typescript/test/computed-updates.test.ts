@@ -7,7 +7,6 @@ import {
   greaterThan,
   Instant,
   lessThan,
-  MappingError,
   notEqualTo,
   type Transaction,
   type Update,
@@ -21,12 +20,15 @@ interface Crane {
   nextFree: number;
   jobs: number;
   note?: string;
+  waits?: number;
 }
 
 async function start(name: string) {
   const hawser = await cluster.connect();
   const share = await hawser.create(name);
-  const cranes = share.map<Crane>('cranes');
+  const cranes = share
+    .map<Crane>('cranes')
+    .withShape({ nextFree: 'number', jobs: 'number', note: 'string', waits: 'number?' });
   await hawser.transact((tx) => cranes.put(tx, 'QC1', { nextFree: 0, jobs: 0 }));
   return { hawser, share, cranes };
 }
@@ -75,7 +77,7 @@ test('resolve gives another process the results, of blind updates and of those a
 
 test('what only the leader has seen yet is judged as the shape reads it', async () => {
   const { hawser, share } = await start('unseen');
-  const raw = share.map<{ fee: unknown }>('bills');
+  const raw = share.map<{ fee: unknown }>('bills').withShape('any');
   const bills = share.map<{ fee: number }>('bills').withShape({ fee: 'number' });
   async function raiseAfter(fee: unknown) {
     await hawser.transact((tx) => raw.overwrite(tx, 'a', { fee: 0 }));
@@ -96,7 +98,12 @@ test('what only the leader has seen yet is judged as the shape reads it', async 
 
 test('what a body throws rests on its own update of an object that it fetched later', async () => {
   const { hawser, share } = await start('fetched');
-  await hawser.transact((tx) => share.map('bills').put(tx, 'a', { fee: new Decimal('5.00') }));
+  await hawser.transact((tx) =>
+    share
+      .map('bills')
+      .withShape('any')
+      .put(tx, 'a', { fee: new Decimal('5.00') }),
+  );
   const other = await cluster.connect();
   const bills = (await other.remote('fetched')).map<{ fee: number }>('bills').withShape({ fee: 'number' });
 
@@ -113,7 +120,8 @@ test('mistakes and excesses are refused clearly', async () => {
   const run = (update: Update<Crane>, key = 'QC1') => hawser.tryTransact((tx) => cranes.update(tx, key, update));
 
   // @ts-expect-error A string has no sum.
-  await expect(run({ add: { note: 1 } })).rejects.toThrow('null plus 1 has no value. Use orElse');
+  await expect(run({ add: { note: 1 } })).rejects.toThrow("no number, instant or duration at 'note'");
+  await expect(run({ add: { waits: 1 } })).rejects.toThrow('null plus 1 has no value. Use orElse');
   // @ts-expect-error It has no such step.
   await expect(run({ inc: { jobs: 1 } })).rejects.toThrow("it has 'inc'");
   await expect(run({ add: { jobs: NaN } })).rejects.toThrow('NaN is no finite number');
@@ -147,7 +155,7 @@ const VALUES = [
 
 test('the leader and this library agree on every operation and pair of values', async () => {
   const { hawser, share } = await start('agreement');
-  const cells = share.map<Record<string, unknown>>('cells');
+  const cells = share.map<Record<string, unknown>>('cells').withShape('any');
   const cases = [...VALUES, null].flatMap((a) =>
     VALUES.flatMap((b) =>
       [
@@ -187,11 +195,11 @@ test('the leader and this library agree on every operation and pair of values', 
 
 test('a number cannot replace a decimal by being returned or computed with', async () => {
   const { hawser, share } = await start('computed/returned-decimal');
-  const fees = share.map<{ fee: Decimal | number }>('fees');
+  const fees = share.map('fees').withShape({ fee: 'decimal' });
   await hawser.transact((tx) => fees.put(tx, 'a', { fee: new Decimal('12.50') }));
 
   for (const more of [{}, { returning: ['fee'] as const }, { add: { fee: 1 } }])
-    await expect(hawser.transact((tx) => fees.update(tx, 'a', { set: { fee: 13.5 }, ...more }))).rejects.toThrow(
-      MappingError,
-    );
+    await expect(
+      hawser.transact((tx) => fees.update(tx, 'a', { set: { fee: 13.5 as never }, ...more })),
+    ).rejects.toThrow('The shape has decimal');
 });

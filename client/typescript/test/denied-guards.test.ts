@@ -17,7 +17,7 @@ function tilted(tilt: number): Uint8Array {
 describe('a denied guard for 0, while the view stands still', () => {
   async function start() {
     const { gateway, hawser, shares } = await ScriptedGateway.start();
-    const slots = shares[0]!.map<{ port: string; tilt: number }>('slots');
+    const slots = shares[0]!.map<{ port: string; tilt: number }>('slots').withShape({ port: 'string', tilt: 'number' });
     const body = vi.fn((tx: Transaction) => slots.update(tx, 'a', { set: { port: 'Hull' }, onlyIf: { tilt: 0 } }));
     const onEnd = vi.fn();
     const sent: Part[] = [];

@@ -69,7 +69,9 @@ function connectThrough(address: string): Promise<Hawser> {
 test('Java and TypeScript contend for two objects through the kill of their leader, and the totals add up', async () => {
   const auditor = await cluster.connect();
   const shares = ['bank/from', 'bank/to'];
-  const [from, to] = (await auditor.create(shares)).map((share) => share.map('accounts')) as [Accounts, Accounts];
+  const [from, to] = (await auditor.create(shares)).map((share) =>
+    share.map('accounts').withShape({ balance: 'number', transfers: 'number' }),
+  ) as [Accounts, Accounts];
   await auditor.transact((tx) =>
     [from, to].forEach((accounts) => accounts.put(tx, 'main', { balance: 0, transfers: 0 })),
   );

@@ -23,7 +23,7 @@ const shown = ({ changes }: FeedCommit) =>
 test('a consumer gets whole commits with their values, and resumes where it has acknowledged', async () => {
   const [planner, billing] = [await cluster.connect(), await cluster.connect()];
   const [a, b, other] = await planner.create(['fed/a', 'fed/b', 'unfed']);
-  const slots = a!.map<{ box: string; kg: number }>('slots');
+  const slots = a!.map<{ box: string; kg: number }>('slots').withShape({ box: 'string', kg: 'number' });
   await planner.transact((tx) => slots.put(tx, 'r1', { box: 'MSKU1', kg: 5 }));
   await planner.transact((tx) => other!.counter('moves').add(tx, 1));
   const outcome = await planner.tryTransact(

@@ -14,7 +14,7 @@ const cluster = useCluster('plain');
 test('many blind puts share their fetches', async () => {
   await (await cluster.connect()).create('glimpses/many');
   const stranger = await cluster.connect();
-  const numbers = (await stranger.remote('glimpses/many')).map('n', 'integer');
+  const numbers = (await stranger.remote('glimpses/many')).map('n', 'integer').withShape({ kg: 'number' });
   const fetches = vi.spyOn(Fetcher.prototype, 'fetch');
   onTestFinished(() => fetches.mockRestore());
 
@@ -46,12 +46,12 @@ test.each([1, 5, 29])('each of many blind puts sees what it replaces, if their k
   const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
   const stored = (await owner.create(`glimpses/${gap}`)).map('n', 'integer');
   await owner.transact((tx) => {
-    for (let key = 0; key < 100 * gap; key++) stored.overwrite(tx, key, key === 99 * gap ? { due: new Date() } : {});
+    for (let key = 0; key < 100 * gap; key++) stored.overwrite(tx, key, key === 99 * gap ? new Date() : 0);
   });
   const remote = (await stranger.remote(`glimpses/${gap}`)).map('n', 'integer');
 
   const call = stranger.transact((tx) => {
-    for (let i = 0; i < 100; i++) remote.put(tx, i * gap, { due: 'soon' });
+    for (let i = 0; i < 100; i++) remote.put(tx, i * gap, 'soon');
   });
 
   await expect(call).rejects.toThrow(MappingError);
@@ -107,7 +107,7 @@ test('later writes of a key do not overtake a put that waits for its glimpse', a
     [page, inRange],
     [stranger, await stranger.remote('glimpses/order')],
   ] as const) {
-    const slots = share.map('slots');
+    const slots = share.map('slots').withShape({ number: 'string' });
     await Promise.all([
       hawser.transact((tx) => slots.put(tx, 'A-1', { number: 'MSKU1' })),
       hawser.transact((tx) => slots.delete(tx, 'A-1')),

@@ -37,7 +37,7 @@ test("Node processes take numbers from one object by shortcuts, through its lead
   const auditor = await cluster.connect();
   const [desk] = await auditor.create(['desk', 'left', 'right']);
   const holders = desk!.map<string>('holders', 'integer');
-  await auditor.transact((tx) => desk!.map('numbers').put(tx, 'next', { next: 0 }));
+  await auditor.transact((tx) => desk!.map('numbers').withShape({ next: 'number' }).put(tx, 'next', { next: 0 }));
   const { group } = await auditor.locate('desk');
   const groupsOfOthers = [(await auditor.locate('left')).group, (await auditor.locate('right')).group];
   expect(groupsOfOthers, 'the shares that need an excerpt').not.toContain(group);

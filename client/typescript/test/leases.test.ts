@@ -31,7 +31,7 @@ test('a lease on a share that is not open outlasts one whose holder is never hea
   const stranger = await cluster.connect();
   const kept = stranger.lease((await stranger.remote('leases/two')).map<string>('controllers'), 'A', { ttlMs: 6000 });
   await stranger.transact((tx) => kept.acquire(tx, 'alive'));
-  const notes = (await hawser.open('leases/two')).map('$leases');
+  const notes = (await hawser.open('leases/two')).map('$leases').withShape('any');
   await hawser.transact((tx) => {
     controllers.put(tx, 'B', 'dead');
     notes.put(tx, Buffer.from(controllers.ref('B').key).toString('hex'), { token: 7, ttlMs: 7000 });
@@ -95,7 +95,7 @@ test('a page whose timer has stopped keeps its lease', async () => {
   vi.useRealTimers();
   const kept = hidden.hawser.lease(hidden.controllers, 'A', { ttlMs: 4000 });
   await hidden.hawser.transact((tx) => kept.acquire(tx, 'alive'));
-  const notes = (await hawser.open('leases/hidden')).map('$leases');
+  const notes = (await hawser.open('leases/hidden')).map('$leases').withShape('any');
   await hawser.transact((tx) => {
     controllers.put(tx, 'B', 'dead');
     notes.put(tx, Buffer.from(controllers.ref('B').key).toString('hex'), { token: 7, ttlMs: 5500 });

@@ -1,4 +1,4 @@
-import { expect, onTestFinished, test, vi } from 'vitest';
+import { expect, test } from 'vitest';
 import type { ReadContext, Snapshot, Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
@@ -11,7 +11,12 @@ interface Box {
 
 async function start(name: string) {
   const hawser = await cluster.connect();
-  return { hawser, boxes: (await hawser.create(name)).map<Box>('boxes', 'integer') };
+  return {
+    hawser,
+    boxes: (await hawser.create(name))
+      .map<Box>('boxes', 'integer')
+      .withShape({ owner: 'string', size: { feet: 'number' } }),
+  };
 }
 
 test('an index agrees with a scan, in any earlier snapshot and amid the writes of a transaction', async () => {
@@ -55,16 +60,20 @@ test('a miss conflicts with a rival that adds a match, and a hit does not', asyn
   expect(hit).toMatchObject({ status: 'committed', runs: 1 });
 });
 
-test('an entry for which the function throws is left out and named, until it is repaired', async () => {
-  const warn = vi.spyOn(console, 'warn').mockImplementation(() => {});
-  onTestFinished(() => warn.mockRestore());
+// journal/bugs/a-typescript-index-says-none-beside-an-unreadable-entry.md
+test('an entry for which the function throws is named, and is left out only on request, until it is repaired', async () => {
   const { hawser, boxes } = await start('unreadable');
-  const bySize = boxes.index((box) => box.size.feet);
+  const [bySize, long] = [boxes.index((box) => box.size.feet), boxes.filter((box) => box.size.feet > 20)];
   await hawser.transact((tx) => (boxes.put(tx, 1, {} as Box), boxes.put(tx, 2, { size: { feet: 40 } })));
+  const now = hawser.snapshot();
 
-  expect([...bySize.find(hawser.snapshot(), 40).keys()]).toEqual([2]);
-  expect(bySize.unreadable(hawser.snapshot()).get(1)?.message).toMatch(/unreadable:boxes\/1.*feet/);
-  expect(warn).toHaveBeenCalledOnce();
+  for (const look of [() => bySize.find(now, 40), () => bySize.findAny(now, 20), () => long.entries(now)])
+    expect(look).toThrow(/unreadable:boxes\/1.*feet.*skippingUnreadable/);
+  await expect(hawser.transact((tx) => long.entries(tx))).rejects.toThrow('skippingUnreadable');
+  expect(bySize.findAny(now, 40)?.[0]).toBe(2);
+  expect([...bySize.skippingUnreadable().find(now, 40).keys()]).toEqual([2]);
+  expect([...long.skippingUnreadable().entries(now).keys()]).toEqual([2]);
+  expect(bySize.unreadable(now).get(1)?.message).toMatch(/unreadable:boxes\/1.*feet/);
 
   await hawser.transact((tx) => boxes.put(tx, 1, { size: { feet: 40 } }));
   expect([...bySize.find(hawser.snapshot(), 40).keys()]).toEqual([1, 2]);

@@ -137,7 +137,10 @@ test('a call that waits for a lost group does not keep others from the healthy k
   const { gateway, hawser } = await start();
   const finding = hawser.remote('bills');
   await gateway.fetchedNothing(2, 3);
-  const [bills, yard] = [(await finding).queue('bills'), hawser.snapshot().share('yard')];
+  const [bills, yard] = [
+    (await finding).queue('bills').withShape({ euros: 'number' }),
+    hawser.snapshot().share('yard'),
+  ];
   const [count, note] = [
     (tx: Transaction) => yard.counter('lifts').add(tx, 1),
     (tx: Transaction) => yard.map('notes').put(tx, 'a', 'b'),
@@ -164,7 +167,10 @@ async function putAndThenDelete() {
   const { gateway, hawser } = await start();
   const finding = hawser.remote('bills');
   await gateway.fetchedNothing(2, 3);
-  const [bills, notes] = [(await finding).queue('bills'), hawser.snapshot().share('yard').map('notes')];
+  const [bills, notes] = [
+    (await finding).queue('bills').withShape({ euros: 'number' }),
+    hawser.snapshot().share('yard').map('notes'),
+  ];
   const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
   void hawser.tryTransact((tx) => (bills.append(tx, { euros: 1 }), notes.put(tx, 'a', 'b')), { id: ids[0] });
   await vi.advanceTimersByTimeAsync(10);
@@ -196,7 +202,10 @@ test('so do an add and a later set of its counter', async () => {
   const { gateway, hawser } = await start();
   const finding = hawser.remote('bills');
   await gateway.fetchedNothing(2, 3);
-  const [bills, lifts] = [(await finding).queue('bills'), hawser.snapshot().share('yard').counter('lifts')];
+  const [bills, lifts] = [
+    (await finding).queue('bills').withShape({ euros: 'number' }),
+    hawser.snapshot().share('yard').counter('lifts'),
+  ];
   const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
 
   void hawser.tryTransact((tx) => (bills.append(tx, { euros: 1 }), lifts.add(tx, 1)), { id: ids[0] });

@@ -1,5 +1,6 @@
 import { expect, test } from 'vitest';
 import { type Hawser, MappingError, type ReadContext, type Share, type Transaction } from '../src/index.js';
+import { OUTDATED } from '../src/values/marks.js';
 import { useCluster } from './support/cluster.js';
 
 // Random transactions of an old and a new program are each played by the Java client or by this one, against one model.
@@ -89,16 +90,20 @@ class Model {
 
 const withoutNulls = (box: Box): Box => JSON.parse(JSON.stringify(box, (_, value) => value ?? undefined));
 
-/** The old program declares no shape, and the new one turns the checks off, as its slots hold texts too. */
+const OLD = { number: 'string', weight: 'number', size: { width: 'number' } } as const;
+const NEW = { ...OLD, size: { ...OLD.size, height: 'number?' }, hazmat: 'string?' } as const;
+
 function play(hawser: Hawser, share: Share, { isNew, steps }: Script): Promise<unknown> {
-  const declared = <C extends { withShape(shape: 'any'): C }>(collection: C) =>
-    isNew ? collection.withShape('any') : collection;
-  const [slots, queue, list] = [
-    declared(share.map<Value>('slots')),
-    declared(share.queue<Box>('queue')),
-    declared(share.list<Box>('list')),
+  OUTDATED.clear();
+  const shape = (isNew ? NEW : OLD) as typeof NEW;
+  const [texts, slots, queue, list] = [
+    share.map<Value>('slots'),
+    share.map<Box>('slots').withShape(shape),
+    share.queue<Box>('queue').withShape(shape),
+    share.list<Box>('list').withShape(shape),
   ];
-  const boxAt = (context: ReadContext, key: string) => [slots.get(context, key)].find(isBox);
+  const boxAt = (context: ReadContext, key: string) =>
+    isBox(texts.get(context, key)) ? slots.get(context, key) : undefined;
   const earlier = hawser.snapshot().unchecked();
 
   function step(tx: Transaction, { action, key, other, box }: Step): unknown {
@@ -110,7 +115,7 @@ function play(hawser: Hawser, share: Share, { isNew, steps }: Script): Promise<u
       case 'overwrite':
         return slots.overwrite(tx, key, box);
       case 'putText':
-        return slots.put(tx, key, box.number);
+        return texts.put(tx, key, box.number);
       case 'delete':
         return slots.delete(tx, key);
       case 'edit':
@@ -160,8 +165,10 @@ test.for([1, 2, 3, 4])('both clients follow one model, from seed %i', async (see
     const answer = await (inJava
       ? cluster.ask(`play ${share.name} ${JSON.stringify(script)}`)
       : play(hawser, share, script));
-    const builds = script.steps.some(({ action }) => ['put', 'edit', 'takeSize'].includes(action));
-    if (answer === 'refused') expect(!isNew && builds, 'only what an old program builds is refused').toBe(true);
+    // A map of texts knows no field at all.
+    const isOld = !isNew || script.steps.some(({ action }) => action === 'putText');
+    const removes = script.steps.some(({ action }) => !['overwrite', 'update', 'swap', 'enqueue'].includes(action));
+    if (answer === 'refused') expect(isOld && removes, `${JSON.stringify(script)} is refused`).toBe(true);
     else model.play(script);
 
     const stored = await hawser.transact((tx) => ({

@@ -6,7 +6,7 @@ const negativeZero = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));
 
 function storing(value: object) {
   const local = new LocalShare();
-  local.run((tx) => local.share.map('reefers').put(tx, 'R1', value));
+  local.run((tx) => local.share.map('reefers').withShape('any').put(tx, 'R1', value));
   return local;
 }
 
@@ -15,7 +15,12 @@ test.each([(read: object) => read, structuredClone])('a negative zero stays a ke
   const local = storing({ counts, seen: new Set([negativeZero]) });
   const reefers = local.share.map<{ counts: Map<number, number>; seen: Set<number>; note?: string }>('reefers');
 
-  local.run((tx) => local.share.map('reefers').put(tx, 'R1', { ...copy(reefers.require(tx, 'R1')), note: 'checked' }));
+  local.run((tx) =>
+    local.share
+      .map('reefers')
+      .withShape('any')
+      .put(tx, 'R1', { ...copy(reefers.require(tx, 'R1')), note: 'checked' }),
+  );
 
   const read = reefers.require(local.snapshot, 'R1');
   expect(Array.from(read.counts, ([degrees, count]) => [+degrees, count]).flat()).toEqual([0, 2, -0, 1]);

@@ -3,6 +3,7 @@ import { reactive } from '@vue/reactivity';
 import { produce } from 'immer';
 import { expect, test } from 'vitest';
 import { Instant, MappingError, type ReadContext, type Shape, type Transaction } from '../src/index.js';
+import { OUTDATED } from '../src/values/marks.js';
 import { LocalShare } from './support/local-share.js';
 
 // An old program moves, swaps and edits at random, and copies each record that it touches in some way. The same edit is made on plain
@@ -109,10 +110,6 @@ const EDITS: Record<string, (step: Step) => void> = {
   reverseParcels({ store, copy, here, a }) {
     store.put(here, copy(a, { waiting: a.waiting.map((parcel) => copy(parcel, { kg: parcel.kg + 1 })).reverse() }));
   },
-};
-
-/** Without a shape only values tell these from other edits, so they are played on boxes that each have their own. */
-const COPYING_EDITS: typeof EDITS = {
   duplicate: ({ store, copy, there, a, change }) => store.put(there, copy(a, change)),
   giveWay({ store, copy, here, there, a, third, change }) {
     if (!third) return;
@@ -124,17 +121,11 @@ const COPYING_EDITS: typeof EDITS = {
 const PLACES = [0, 1, 2, 3, 4, 5];
 
 /** Plays one transaction, and tells whether it was refused. Few values are drawn, so that many records look alike. */
-function play(
-  seed: number,
-  hasShape: boolean,
-  ways: readonly Way[],
-  { hasNewFields = true, onlyEdit = '', areDistinct = false } = {},
-): boolean {
+function play(seed: number, ways: readonly Way[], { hasNewFields = true, onlyEdit = '' } = {}): boolean {
   let state = seed * 7919;
   const random = (bound: number) => (state = (state * 48271) % 0x7fffffff) % bound;
   const pick = <T>(items: readonly T[]) => items[random(items.length)]!;
-  let serial = 0;
-  const label = () => (areDistinct ? serial++ : random(2));
+  const label = () => random(2);
   const perhaps = (name: string) => (hasNewFields && random(3) === 0 ? { [name]: `${name} ${label()}` } : {});
   const parcels = () => Array.from({ length: random(3) }, () => ({ id: label(), kg: random(2), ...perhaps('hazard') }));
   const newBox = (): Box => ({
@@ -149,15 +140,13 @@ function play(
   });
   const model = new Map(PLACES.filter(() => random(4) > 0).map((place) => [place, newBox()]));
   const local = new LocalShare();
-  const maps = ['yard', 'ship']
-    .map((name) => local.share.map<Box>(name, 'integer'))
-    .map((map) => (hasShape ? map.withShape(BOX) : map));
+  OUTDATED.clear();
+  const maps = ['yard', 'ship'].map((name) => local.share.map<Box>(name, 'integer').withShape(BOX));
   const mapOf = (place: number) => maps[place % 2]!;
-  local.run((tx) => model.forEach((box, place) => mapOf(place).overwrite(tx, place, box)));
+  const wholly = (place: number) => mapOf(place).withShape('any');
+  local.run((tx) => model.forEach((box, place) => wholly(place).put(tx, place, box)));
 
-  const edits = Object.entries(
-    areDistinct ? { ...EDITS, ...COPYING_EDITS } : hasShape ? { ...EDITS, duplicate: COPYING_EDITS.duplicate! } : EDITS,
-  ).filter(([name]) => !onlyEdit || name === onlyEdit);
+  const edits = Object.entries(EDITS).filter(([name]) => !onlyEdit || name === onlyEdit);
   const steps = Array.from({ length: 1 + random(3) }, () => {
     const here = pick(PLACES);
     const change = pick<Partial<Box>>([{}, { kg: 9 }, { note: 'new' }, { note: undefined }]);
@@ -179,8 +168,10 @@ function play(
     setLid: (place, lid) => mapOf(place).update(tx, place, { set: { lid } }),
   });
   // A form is read before its transaction.
-  const isForm = steps.length === 1 && steps[0]!.edit[0] !== 'duplicate' && random(2) === 0;
-  const shown = new Map(PLACES.map((place) => [place, mapOf(place).get(local.snapshot, place)]));
+  const isForm = steps.length === 1 && random(2) === 0;
+  const show = () => new Map(maps.flatMap((map) => [...map.scan(local.snapshot)]));
+  // What was read before the first unknown field must be read again, as a page that is refreshed does.
+  const shown = isForm || steps.some(({ edit }) => edit[0] === 'giveWay') ? (show(), show()) : new Map<number, Box>();
 
   try {
     local.run((tx) =>
@@ -205,7 +196,7 @@ function play(
     (place) => before.get(place),
     () => COPIES.spread,
   );
-  const stored = PLACES.map((place) => mapOf(place).get(local.snapshot, place));
+  const stored = PLACES.map((place) => wholly(place).get(local.snapshot, place));
   const story = steps.map(({ edit, way }) => `${edit[0]} by ${way}`).join(', ');
   expect(stored, `seed ${seed}: ${story}`).toEqual(PLACES.map((place) => model.get(place)));
   return false;
@@ -214,33 +205,28 @@ function play(
 const RUNS = Number(process.env.HAWSER_EDITS ?? 600);
 
 /** Returns the share of the runs that were refused. */
-const refusedOf = (hasShape: boolean, ways: readonly Way[], options?: Parameters<typeof play>[3]) =>
-  Array.from({ length: RUNS }, (_, seed) => play(seed + 1, hasShape, ways, options)).filter(Boolean).length / RUNS;
+const refusedOf = (ways: readonly Way[], options?: Parameters<typeof play>[2]) =>
+  Array.from({ length: RUNS }, (_, seed) => play(seed + 1, ways, options)).filter(Boolean).length / RUNS;
 
-test.for([false, true])('each edit throws, or equals that of the new program. With a shape: %s', (hasShape) => {
+const KEEPING = ['same', 'proxy', 'spread', 'immer', 'realm'] as const;
+
+test('each edit throws, or equals that of the new program', () => {
   // Most boxes have new fields, so many edits must be refused. But a library that refused them all would be useless.
-  expect(refusedOf(hasShape, Object.keys(COPIES) as Way[])).toBeLessThan(0.5);
-  expect(refusedOf(hasShape, ['json'])).toBeLessThan(0.9);
-  expect(refusedOf(hasShape, ['rebuild'])).toBeLessThan(0.65);
-  expect(refusedOf(hasShape, ['spread', 'immer', 'realm', 'clone'])).toBeLessThan(0.55);
+  expect(refusedOf(Object.keys(COPIES) as Way[])).toBeLessThan(0.65);
+  expect(refusedOf(KEEPING)).toBeLessThan(0.5);
+  for (const way of ['clone', 'json', 'rebuild'] as const) expect(refusedOf([way])).toBeLessThan(0.9);
 });
 
-test.for(['duplicate', 'giveWay', ''])(
-  'so does a copy whose original stays or gives way, without a shape: %s',
-  (onlyEdit) => {
-    for (const ways of [['rebuild'], ['rebuild', 'spread', 'same']] as const)
-      expect(refusedOf(false, ways, { onlyEdit, areDistinct: true })).toBeLessThan(0.65);
-  },
+test.for(['duplicate', 'giveWay'])('so does a copy whose original stays or gives way: %s', (onlyEdit) => {
+  for (const ways of [['rebuild'], ['rebuild', 'spread', 'same']] as const)
+    expect(refusedOf(ways, { onlyEdit })).toBeLessThan(0.9);
+});
+
+test.for(['edit', 'swap', 'swapLids', 'finishParcel', 'passParcel', 'reverseParcels'])(
+  'values that were read, their proxies and their spreads are never refused in an edit that drops no box: %s',
+  (onlyEdit) => expect(refusedOf(KEEPING, { onlyEdit })).toBe(0),
 );
 
-test.for([false, true])('values that were read are never refused, also in a proxy. With a shape: %s', (hasShape) => {
-  expect(refusedOf(hasShape, ['same', 'proxy'])).toBe(0);
-});
-
-test('with a shape, no copy that keeps the types is refused while no newer program has stored anything', () => {
-  expect(refusedOf(true, ['spread', 'immer', 'realm', 'clone', 'rebuild'], { hasNewFields: false })).toBe(0);
-});
-
-test('without one, a whole copy is never refused in the place of its original', () => {
-  expect(refusedOf(false, ['spread', 'immer', 'realm', 'clone'], { onlyEdit: 'edit' })).toBe(0);
+test('no copy that keeps the types is refused while no newer program has stored anything', () => {
+  expect(refusedOf([...KEEPING, 'clone', 'rebuild'], { hasNewFields: false })).toBe(0);
 });

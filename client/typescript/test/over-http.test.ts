@@ -22,7 +22,7 @@ const put = (share: string, key: string, value: unknown) =>
 
 async function indexed(share: string) {
   const hawser = await cluster.connect();
-  const boxes = (await hawser.create(share)).map<{ slot: unknown }>('boxes');
+  const boxes = (await hawser.create(share)).map<{ slot: unknown }>('boxes').withShape('any');
   await hawser.admin('create-index', { name: share, pattern: share, map: 'boxes', field: 'slot', unique: true });
   await hawser.find(share, 0);
   return { hawser, boxes };
@@ -144,7 +144,7 @@ test.for<[string, object[], string | object]>([
 ])('a put loses no stored field unasked, in a map or a list: it %s', async ([name, writes, result]) => {
   const hawser = await cluster.connect();
   const share = await hawser.create(`http/unknown/${name.replace(/\W/g, '-')}`);
-  const [map, list] = [share.map('map'), share.list('list')];
+  const [map, list] = [share.map('map').withShape('any'), share.list('list').withShape('any')];
   await hawser.transact((tx) => {
     for (const [key, box] of Object.entries({ a: BOX, b: { number: 'B' } })) {
       map.put(tx, key, box);
@@ -221,7 +221,10 @@ test.for([
 test.for(['the list', 'another map'])('a long list is read whole and of one moment while %s is busy', async (busy) => {
   const hawser = await cluster.connect();
   const share = await hawser.create(`http/busy/${busy.length}`);
-  const [jobs, other] = [share.list<{ round: number; note: string }>('jobs'), share.map('other')];
+  const [jobs, other] = [
+    share.list<{ round: number; note: string }>('jobs').withShape({ round: 'number', note: 'string' }),
+    share.map('other'),
+  ];
   const jobOf = (round: number) => ({ round, note: 'n'.repeat(2_000) });
   await hawser.transact((tx) => {
     for (let i = 100; i < 400; i++) jobs.append(tx, `${i}`, jobOf(0));

@@ -99,7 +99,7 @@ test('a filtered list tests only what has changed, and is quiet about the rest',
 // journal/bugs/a-filtered-list-keeps-an-aborted-edit.md
 test('no reader can change a filtered list for the others', async () => {
   const { hawser, share } = await planner('pending/e');
-  const boxes = share.map<{ seals: Set<string> }>('boxes');
+  const boxes = share.map<{ seals: Set<string> }>('boxes').withShape({ seals: ['string'] });
   await hawser.transact((tx) => boxes.put(tx, 'a', { seals: new Set(['door']) }));
   const all = boxes.filter(() => true);
   const rows = all.entries(hawser.snapshot());

@@ -47,10 +47,10 @@ test('a read with the wrong type of key throws', async () => {
 
 test('so does a blind write, also after one that found the map empty', async () => {
   const { owner, stranger, share, remote } = await twoOn('remote/blind');
-  const wrong = remote.map<{ kg: number }>('n');
+  const wrong = remote.map<{ kg: number }>('n').withShape({ kg: 'number' });
   await stranger.transact((tx) => wrong.delete(tx, '7'));
   await owner.transact((tx) => {
-    share.map('n', 'integer').put(tx, 7, { kg: 1 });
+    share.map('n', 'integer').withShape('any').put(tx, 7, { kg: 1 });
     share.set('tags').add(tx, 'cold');
   });
 
@@ -106,9 +106,11 @@ test('no increment is lost, and no read is torn, while the owner keeps writing',
 
 test('a blind put does not destroy a field that its writer does not know', async () => {
   const { owner, stranger, share, remote } = await twoOn('remote/fields');
-  await owner.transact((tx) => share.map('cargo').put(tx, 'a', { kg: 1, hazard: 'explosive' }));
+  await owner.transact((tx) => share.map('cargo').withShape('any').put(tx, 'a', { kg: 1, hazard: 'explosive' }));
 
-  await expect(stranger.transact((tx) => remote.map('cargo').put(tx, 'a', { kg: 2 }))).rejects.toThrow(/hazard/);
+  await expect(
+    stranger.transact((tx) => remote.map('cargo').withShape({ kg: 'number' }).put(tx, 'a', { kg: 2 })),
+  ).rejects.toThrow(/hazard/);
 });
 
 test('an append needs no copy, and ends with its share', async () => {
@@ -133,7 +135,9 @@ test('an append needs no copy, and ends with its share', async () => {
 
 test('a unique index finds a container, and names it to a second writer', async () => {
   const [owner, stranger] = [await cluster.connect(), await cluster.connect()];
-  const first = (await owner.create('indexed/1')).map<{ number: string }>('slots', 'integer');
+  const first = (await owner.create('indexed/1'))
+    .map<{ number: string }>('slots', 'integer')
+    .withShape({ number: 'string' });
   await owner.transact((tx) => first.put(tx, 7, { number: 'MSKU1' }));
   await owner.admin('create-index', {
     name: 'numbers',
@@ -146,10 +150,11 @@ test('a unique index finds a container, and names it to a second writer', async 
   const matches = await stranger.find('numbers', 'MSKU1');
   expect(matches).toMatchObject([{ share: 'indexed/1', map: 'slots', key: 7, value: { number: 'MSKU1' } }]);
   expect(await stranger.transact((tx) => follow(tx, matches[0]!.ref))).toEqual({ number: 'MSKU1' });
+  await expect(stranger.find('numbers', 'MSKU1', { number: 'instant' })).rejects.toThrow(MappingError);
   expect(await stranger.find('numbers', 'MSKU2')).toEqual([]);
   await expect(stranger.find('nameless', 1)).rejects.toThrow(/no index/);
 
-  const second = (await stranger.create('indexed/2')).map('slots');
+  const second = (await stranger.create('indexed/2')).map('slots').withShape({ number: 'string' });
   expect(await stranger.tryTransact((tx) => second.put(tx, 'a', { number: 'MSKU1' }))).toMatchObject({
     status: 'aborted',
     reason: 'duplicate',

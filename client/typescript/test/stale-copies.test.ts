@@ -45,7 +45,9 @@ describe('on a real cluster', () => {
 
   test('a guard on a nested record holds for a stored null that the copy has yet to show', async () => {
     const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
-    const boxes = (await late.create('sealed')).map<{ status: string; seal: unknown }>('boxes');
+    const boxes = (await late.create('sealed'))
+      .map<{ status: string; seal: unknown }>('boxes')
+      .withShape({ status: 'string', seal: 'any' });
     await other.open('sealed');
     proxy.hold('toProcess');
     const seal = { id: 'a', tags: new Opaque(Uint8Array.of(0)) };
@@ -60,7 +62,9 @@ describe('on a real cluster', () => {
 
   test('so does a guard on a nested record that was read', async () => {
     const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
-    const boxes = (await late.create('resealed')).map<{ status: string; seal: unknown }>('boxes');
+    const boxes = (await late.create('resealed'))
+      .map<{ status: string; seal: unknown }>('boxes')
+      .withShape({ status: 'string', seal: 'any' });
     await late.transact((tx) => boxes.put(tx, 'a', { status: 'in', seal: { id: 'a' } }));
     await other.open('resealed');
     proxy.hold('toProcess');
@@ -76,7 +80,9 @@ describe('on a real cluster', () => {
 
   test('a guard for 0 holds for a negative zero that the copy has yet to show, and one for 1 does not', async () => {
     const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
-    const boxes = (await late.create('tilted')).map<{ status: string; tilt: unknown }>('boxes');
+    const boxes = (await late.create('tilted'))
+      .map<{ status: string; tilt: unknown }>('boxes')
+      .withShape({ status: 'string', tilt: 'any' });
     await other.open('tilted');
     proxy.hold('toProcess');
     const tilt = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));

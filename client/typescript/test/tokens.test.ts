@@ -108,11 +108,11 @@ test('neither a lookup nor a refusal shows a share that the token may not read',
   const clerk = await connectWith(await cluster.ask('token clerk 600 write:depot/open'));
   await admin.admin('create-index', { name: 'n', pattern: 'depot/*', map: 'slots', field: 'number', unique: true });
   const [secret] = await admin.create(['depot/secret', 'depot/open']);
-  await admin.transact((tx) => secret!.map('slots').put(tx, 'a', { number: 'X' }));
+  await admin.transact((tx) => secret!.map('slots').withShape('any').put(tx, 'a', { number: 'X' }));
 
   expect(await admin.find('n', 'X')).toHaveLength(1);
 
-  const slots = (await clerk.remote('depot/open')).map('slots');
+  const slots = (await clerk.remote('depot/open')).map('slots').withShape('any');
   const outcome = await clerk.tryTransact((tx) => slots.put(tx, 'b', { number: 'X' }));
 
   expect(outcome).toMatchObject({ status: 'aborted', reason: 'duplicate', conflict: undefined });

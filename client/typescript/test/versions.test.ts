@@ -7,7 +7,7 @@ const cluster = useCluster('plain');
 type Boxes = SharedMap<string, { owner: string }>;
 
 async function boxesIn(hawser: Hawser, share: string): Promise<Boxes> {
-  return (await hawser.create(share)).map('boxes');
+  return (await hawser.create(share)).map('boxes').withShape({ owner: 'string' });
 }
 
 function save(hawser: Hawser, boxes: Boxes, version: string | null | undefined, owner: string) {

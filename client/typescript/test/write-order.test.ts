@@ -8,7 +8,7 @@ const cluster = useCluster('plain');
 // journal/bugs/typed-text-ends-as-an-earlier-keystroke.md
 test.fails('updates of an unopened share commit in order though the first fetch of one is held up', async () => {
   const office = await cluster.connect();
-  const stored = (await office.create('order/fetch')).map<{ text: string }>('notes');
+  const stored = (await office.create('order/fetch')).map<{ text: string }>('notes').withShape({ text: 'string' });
   await office.transact((tx) => stored.put(tx, 'a', { text: '' }));
   let onHeld: (() => void) | undefined;
   const openSocket = (url: string) => {
@@ -24,7 +24,7 @@ test.fails('updates of an unopened share commit in order though the first fetch 
   };
   let release = () => {};
   const page = await cluster.connect({ openSocket });
-  const notes = (await page.remote(stored.share)).map<{ text: string }>('notes');
+  const notes = (await page.remote(stored.share)).map<{ text: string }>('notes').withShape({ text: 'string' });
   const type = (text: string) => page.transact((tx) => void notes.update(tx, 'a', { set: { text } }));
 
   const held = new Promise<void>((resume) => (onHeld = resume));

@@ -12,6 +12,8 @@ import {
 import { keyOfBytes } from '../src/kernel/keys.js';
 import { scan } from '../src/kernel/tree.js';
 import { Kind, prefixOf } from '../src/values/collection-keys.js';
+import { OUTDATED } from '../src/values/marks.js';
+import { layoutOf } from '../src/values/shape.js';
 import { useCluster } from './support/cluster.js';
 
 // An older and a newer program make each write, and each pair of writes, by every path: from Java and TypeScript in an open share, in
@@ -208,6 +210,7 @@ test.for(ROWS)(
     const resultsBy = (label: string, path: Path) =>
       resultsOf(owner, `${program}/${first.join('')}/${label}`, path, program, cases);
 
+    OUTDATED.add(layoutOf(SHAPE).signature).add(layoutOf(SHAPE.lid).signature);
     const [http, ...inThisClient] = await Promise.all([
       resultsBy('http', overHttp),
       ...REACHES.map((reach) => resultsBy(reach, inTypeScript(writer, reach))),
@@ -221,7 +224,10 @@ test.for(ROWS)(
 
     for (const [i, reach] of REACHES.entries()) {
       expect.soft(inThisClient[i], `TypeScript, ${reach}`).toEqual(expected);
-      expect.soft(await resultsBy(`java-${reach}`, inJava(reach)), `Java, ${reach}`).toEqual(ofJava);
+      const isShared = (_: unknown, i: number) => program === 'newer' || expected[i]!.ending === 'committed';
+      expect
+        .soft((await resultsBy(`java-${reach}`, inJava(reach))).filter(isShared), `Java, ${reach}`)
+        .toEqual(ofJava.filter(isShared));
     }
     // HTTP knows no types, so it guards only the fields that a put replaces. It refuses that before a leader finds a list's key absent.
     const drops = (i: number) =>

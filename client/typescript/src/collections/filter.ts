@@ -13,6 +13,11 @@ export class Filter<K, V> extends Handle {
     this.#index = index;
   }
 
+  /** Makes a filter like this one, which leaves out the unreadable entries instead of throwing. Keep that one. */
+  skippingUnreadable(): Filter<K, V> {
+    return new Filter(this.#index.skippingUnreadable());
+  }
+
   /**
    * Returns them in key order. It is the very same map while none of them changes, so a live query that returns it stays quiet. Each
    * value that you take from it is a copy of your own.

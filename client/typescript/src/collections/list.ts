@@ -50,7 +50,13 @@ export class SharedList<V> extends SharedCollection {
   }
 
   remove(tx: Transaction, id: string): void {
-    this.deleteObject(tx, this.#valueKey(id));
+    this.writeAt(tx, this.#valueKey(id)).delete();
+    this.writer(tx).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
+  }
+
+  /** Removes an element, even if it cannot be read or has fields that the shape lacks. */
+  discard(tx: Transaction, id: string): void {
+    this.writeAt(tx, this.#valueKey(id)).discard();
     this.writer(tx).write({ kind: 'unplace', key: this.prefix, element: this.#element(id) });
   }
 
@@ -61,19 +67,19 @@ export class SharedList<V> extends SharedCollection {
   /** Puts a new value under an id that is in the list, and returns false if it is not. */
   replace(tx: Transaction, id: string, value: V): boolean {
     if (!this.reader(tx).get(this.#valueKey(id))) return false;
-    this.putObject(tx, this.#valueKey(id), value);
+    this.writeAt(tx, this.#valueKey(id)).put(value);
     return true;
   }
 
   /** Is like `replace`, for a value that is another thing than the old one, as `SharedMap.overwrite` is. */
   overwrite(tx: Transaction, id: string, value: V): boolean {
     if (!this.reader(tx).get(this.#valueKey(id))) return false;
-    this.overwriteObject(tx, this.#valueKey(id), value);
+    this.writeAt(tx, this.#valueKey(id)).overwrite(value);
     return true;
   }
 
   update<R extends keyof V = never>(tx: Transaction, id: string, update: Update<V, R>): UpdateResult<Pick<V, R>> {
-    return this.updateObject(tx, this.#valueKey(id), update);
+    return this.writeAt(tx, this.#valueKey(id)).update(update);
   }
 
   ids(context: ReadContext): string[] {
@@ -87,12 +93,11 @@ export class SharedList<V> extends SharedCollection {
   /** Returns the values by id, in the list's order. */
   entries(context: ReadContext): Map<string, V> {
     const objects = new Map(this.stored(context, this.valueRange).map(({ key, object }) => [key, object]));
-    const entries = new Map<string, V>();
-    for (const id of this.ids(context)) {
-      const object = objects.get(this.#valueKey(id));
-      if (object) entries.set(id, this.read(context, { key: this.#valueKey(id), object }));
-    }
-    return entries;
+    const entries = this.ids(context).flatMap((id) => {
+      const key = this.#valueKey(id);
+      return objects.has(key) ? { id, key, object: objects.get(key)! } : [];
+    });
+    return new Map(this.readAll<V>(context, entries).map((value, i) => [entries[i]!.id, value]));
   }
 
   size(context: ReadContext): number {
@@ -108,7 +113,7 @@ export class SharedList<V> extends SharedCollection {
     const place = this.#placing(id, where, anchor, false);
     const key = this.#valueKey(id);
     if (this.writer(tx).getUnlessWritten(key)) throw new KeyOccupiedError(this.share, describeKey(key));
-    this.putObject(tx, key, value);
+    this.writeAt(tx, key).put(value);
     this.writer(tx).write(place);
   }
 

@@ -4,6 +4,7 @@ import { Handle } from '../handle.js';
 import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
 import { diff, type Entry, get, type Tree } from '../kernel/tree.js';
 import { describeKey } from '../values/collection-keys.js';
+import { markingAll } from '../values/marks.js';
 import { encodeContent, isNull } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
 import type { ReadContext } from '../view/snapshot.js';
@@ -28,6 +29,7 @@ interface Source<K, V> {
 export class Index<A, K, V> extends Handle {
   readonly #source: Source<K, V>;
   readonly #attributeOf: (value: V) => A | null | undefined;
+  readonly #skipsUnreadable: boolean;
   readonly #keysByAttribute = new Map<string, Set<Key>>();
   readonly #attributeByKey = new Map<Key, string>();
   readonly #leftOut = new Map<Key, MappingError>();
@@ -35,24 +37,29 @@ export class Index<A, K, V> extends Handle {
   #revision = 0;
 
   /** @internal */
-  constructor(source: Source<K, V>, attributeOf: (value: V) => A | null | undefined) {
+  constructor(source: Source<K, V>, attributeOf: (value: V) => A | null | undefined, skipsUnreadable = false) {
     super();
+    this.#skipsUnreadable = skipsUnreadable;
     this.#source = source;
     this.#attributeOf = attributeOf;
   }
 
-  /** Returns all entries with the attribute, in key order. This reads the whole map, since any entry could become a match. */
-  find(context: ReadContext, attribute: A): Map<K, V> {
-    const reader = this.#moveTo(context);
-    reader.dependOn(this.#source.range);
-    return new Map(
-      this.#keysWith(attribute)
-        .sort()
-        .map((key) => this.#entry(context, key)),
-    );
+  /** Makes an index like this one, which leaves out the unreadable entries instead of throwing. Keep that one. */
+  skippingUnreadable(): Index<A, K, V> {
+    return new Index(this.#source, this.#attributeOf, true);
   }
 
-  /** Returns the first key and value with the attribute. A hit reads only that entry, and a miss reads the whole map. */
+  /**
+   * Returns all entries with the attribute, in key order. This reads the whole map, since any entry could become a match. It throws a
+   * `MappingError` while an entry is unreadable, as that may be one too.
+   */
+  find(context: ReadContext, attribute: A): Map<K, V> {
+    this.#readAll(this.#moveTo(context));
+    const keys = this.#keysWith(attribute).sort();
+    return markingAll(() => new Map(keys.map((key) => this.#entry(context, key))));
+  }
+
+  /** Returns the first key and value with the attribute. A hit reads only that entry, and a miss is as for `find`. */
   findAny(context: ReadContext, attribute: A): [K, V] | undefined {
     const reader = this.#moveTo(context);
     const keys = this.#keysWith(attribute);
@@ -61,11 +68,11 @@ export class Index<A, K, V> extends Handle {
         context,
         keys.reduce((a, b) => (a < b ? a : b)),
       );
-    reader.dependOn(this.#source.range);
+    this.#readAll(reader);
     return undefined;
   }
 
-  /** Returns the entries that are left out because they cannot be read, or because the index's function threw. */
+  /** Returns the entries that cannot be read, or for which the index's function threw. */
   unreadable(context: ReadContext): Map<K, MappingError> {
     this.#moveTo(context).dependOn(this.#source.range);
     return new Map([...this.#leftOut.keys()].sort().map((key) => [this.#source.keyAt(key), this.#leftOut.get(key)!]));
@@ -73,7 +80,7 @@ export class Index<A, K, V> extends Handle {
 
   /** @internal Returns a number that changes whenever an entry joins the index, leaves it or changes in it. This reads the whole map. */
   revisionIn(context: ReadContext): number {
-    this.#moveTo(context).dependOn(this.#source.range);
+    this.#readAll(this.#moveTo(context));
     return this.#revision;
   }
 
@@ -85,6 +92,19 @@ export class Index<A, K, V> extends Handle {
       .map((key) => ({ key, object: get(tree, key)! }));
     return new Map(
       entries.map((entry) => [this.#source.keyAt(entry.key), this.#source.decode.bind(this.#source, entry)]),
+    );
+  }
+
+  #readAll(reader: ShareReader): void {
+    reader.dependOn(this.#source.range);
+    const [failure] = this.#leftOut.values();
+    if (!failure || this.#skipsUnreadable) return;
+    const advice =
+      'An index or a filter cannot tell whether that entry matches. Repair it, or use skippingUnreadable().';
+    throw new MappingError(
+      failure.share,
+      failure.key,
+      `${failure.cause instanceof Error ? failure.cause.message : failure.cause} ${advice}`,
     );
   }
 
@@ -101,15 +121,12 @@ export class Index<A, K, V> extends Handle {
     const reader = this.#source.reader(context);
     reader.base.requireOpen(this.#source.range);
     reader.load?.(allOf(this.#source.range));
-    const wasWhole = this.#leftOut.size === 0;
     for (const key of diff(this.#indexed, reader.tree, this.#source.range)) {
       this.#remove(key);
       const object = get(reader.tree, key);
       if (object) this.#add(key, object);
     }
     this.#indexed = reader.tree;
-    const [failure] = this.#leftOut.values();
-    if (wasWhole && failure) console.warn(`A Hawser index leaves out what it cannot read. ${failure.message}`);
     return reader;
   }
 

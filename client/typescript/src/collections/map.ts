@@ -45,8 +45,8 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   /**
-   * Returns the same map, with its values' type declared at run time. Values are then checked when they are read and written, and
-   * numbers are converted. An object that you build may leave out any field of the shape.
+   * Returns the same map, with its values' type declared at run time, which writing or removing a record takes. Values are then checked
+   * when they are read and written, and numbers are converted. If the map has no type yet, it gets the shape's.
    */
   withShape<const S extends AnyShape>(shape: unknown extends V ? S : Shape<V>): SharedMap<K, ValueOf<V, S>> {
     return new SharedMap(this.identity, this.name, this.#codec, layoutOf(shape));
@@ -69,24 +69,30 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   /**
-   * Stores exactly this value. If the transaction could thereby lose a field that another version of the program has stored, it fails with
-   * a `MappingError` when its body returns. That takes an object that you built, and that lacks the field.
+   * Stores exactly this value. The transaction fails with a `MappingError` when its body returns, if it could lose a field that the shape
+   * lacks: if the replaced record has one and is not stored again, or if you built the value after the process had met one.
    */
   put(tx: Transaction, key: K, value: V): void {
-    this.putObject(tx, this.#encode(key), value);
+    this.writeAt(tx, this.#encode(key)).put(value);
   }
 
-  /** Sets a value that is another thing than the one that is there, so that no field of that counts as lost. */
+  /** Sets a value that is a new thing, and drops the one that is there with all its fields. */
   overwrite(tx: Transaction, key: K, value: V): void {
-    this.overwriteObject(tx, this.#encode(key), value);
+    this.writeAt(tx, this.#encode(key)).overwrite(value);
   }
 
+  /** If the entry has fields that the shape lacks, the transaction must store it again, or it fails with a `MappingError`. */
   delete(tx: Transaction, key: K): void {
-    this.deleteObject(tx, this.#encode(key));
+    this.writeAt(tx, this.#encode(key)).delete();
+  }
+
+  /** Deletes an entry, even if it cannot be read or has fields that the shape lacks. */
+  discard(tx: Transaction, key: K): void {
+    this.writeAt(tx, this.#encode(key)).discard();
   }
 
   update<R extends keyof V = never>(tx: Transaction, key: K, update: Update<V, R>): UpdateResult<Pick<V, R>> {
-    return this.updateObject(tx, this.#encode(key), update);
+    return this.writeAt(tx, this.#encode(key)).update(update);
   }
 
   /**
@@ -117,12 +123,8 @@ export class SharedMap<K, V> extends SharedCollection {
       from: from === undefined ? this.range.from : this.#encode(from),
       to: to === undefined ? this.range.to : this.#encode(to),
     };
-    return new Map(
-      this.stored(context, range, limit, backwards).map((entry) => [
-        this.#decode(entry.key),
-        this.read(context, entry),
-      ]),
-    );
+    const entries = this.stored(context, range, limit, backwards);
+    return new Map(this.readAll<V>(context, entries).map((value, i) => [this.#decode(entries[i]!.key), value]));
   }
 
   keys(context: ReadContext): K[] {
@@ -130,7 +132,7 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map((entry) => this.read(context, entry));
+    return this.readAll(context, this.stored(context));
   }
 
   size(context: ReadContext): number {

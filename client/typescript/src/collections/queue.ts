@@ -18,7 +18,7 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   append(tx: Transaction, value: V): void {
-    this.appendObject(tx, value);
+    this.writeAt(tx, this.prefix).append(value);
   }
 
   peek(context: ReadContext): V | undefined {
@@ -26,19 +26,19 @@ export class SharedQueue<V> extends SharedCollection {
     return head && this.read<V>(context, head);
   }
 
-  /** Removes and returns the first value, if there is one. */
+  /** Removes and returns the first value, if there is one. As for `SharedMap.delete`, one with unknown fields must be stored again. */
   poll(tx: Transaction): V | undefined {
     const [head] = this.stored(tx, this.range, 1);
     if (!head) return undefined;
     const value = this.decode<V>(head);
-    this.deleteObject(tx, head.key);
+    this.writeAt(tx, head.key).delete();
     return value;
   }
 
-  /** Removes the first value without decoding it, to get past one that cannot be read. Returns false if there is none. */
+  /** Removes the first value, even if it cannot be read or has fields that the shape lacks. Returns false if there is none. */
   discard(tx: Transaction): boolean {
     const [head] = this.stored(tx, this.range, 1);
-    if (head) this.deleteObject(tx, head.key);
+    if (head) this.writeAt(tx, head.key).discard();
     return head !== undefined;
   }
 
@@ -50,7 +50,7 @@ export class SharedQueue<V> extends SharedCollection {
   }
 
   values(context: ReadContext): V[] {
-    return this.stored(context).map((entry) => this.read(context, entry));
+    return this.readAll(context, this.stored(context));
   }
 
   size(context: ReadContext): number {

@@ -1,7 +1,7 @@
 import type { Fields } from '../kernel/fields.js';
 import { type Key, textOfKey } from '../kernel/keys.js';
 import { Writer } from '../kernel/writer.js';
-import { type Layout, layoutOfField } from '../values/shape.js';
+import { ANY, type Layout, layoutOfField } from '../values/shape.js';
 import { encodeValue, Tag } from '../values/values.js';
 import { apply, fromQuantity, holds, kindOf, type Quantity, widened } from './arithmetic.js';
 import type { Operator, Relation } from './expression.js';
@@ -56,7 +56,7 @@ export class Program {
 
   constructor(
     private readonly code: readonly Instruction[],
-    private readonly layout: Layout = { kind: 'any' },
+    private readonly layout: Layout = ANY,
   ) {
     this.names = [...new Set(code.flatMap((instruction) => ('name' in instruction ? instruction.name : [])))].sort();
     if (this.names.length > MAX_FIELDS || code.length > MAX_INSTRUCTIONS) {

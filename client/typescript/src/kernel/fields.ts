@@ -20,6 +20,10 @@ export function writeFields(fields: Fields): Uint8Array {
   return out.finish();
 }
 
+/** Without names, it returns the whole object. */
+export const onlyFields = (object: Uint8Array, names: readonly Key[] | undefined): Uint8Array =>
+  names ? writeFields(new Map([...readFields(object)].filter(([name]) => names.includes(name)))) : object;
+
 export function patched(object: Uint8Array | undefined, patch: Uint8Array): Uint8Array {
   const fields = readFields(object);
   for (const [name, value] of readFields(patch)) {

@@ -2,7 +2,7 @@ import { after } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
 import { allOf, FIRST_VERSION_WITH_KEYS, type Selection } from '../kernel/selection.js';
-import { entryOf } from '../transaction/lost-fields.js';
+import { entryOf } from '../kernel/maps.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
 import { PartialCopy } from './partial-copy.js';

@@ -3,6 +3,7 @@ import { MAX_OBJECT_BYTES } from '../kernel/fields.js';
 import { KEY_CODECS, type Tuple } from '../values/collection-keys.js';
 import { textOfKey } from '../kernel/keys.js';
 import { decodeAt } from '../values/objects.js';
+import type { Layout } from '../values/shape.js';
 import { Ref } from '../values/types.js';
 import { encodeValue } from '../values/values.js';
 
@@ -22,6 +23,7 @@ export async function find<V>(
   index: string,
   sought: unknown,
   timeoutMs: number,
+  layout: Layout | undefined,
 ): Promise<Match<V>[]> {
   requireSendable([index]);
   if (sought === undefined || sought === null)
@@ -37,7 +39,7 @@ export async function find<V>(
       share,
       map: textOfKey(key.slice(0, kindAt)),
       key: typeof decoded === 'bigint' && Number.isSafeInteger(Number(decoded)) ? Number(decoded) : decoded,
-      value: decodeAt<V>(share, key, object),
+      value: decodeAt<V>(share, key, object, layout),
       ref: new Ref<V>(share, key, generation),
     };
   });

@@ -3,7 +3,7 @@ import { Reader } from '../kernel/reader.js';
 import { MAX_KEYS } from '../kernel/selection.js';
 import type { Entry } from '../kernel/tree.js';
 import { readChange } from '../kernel/writes.js';
-import { entryOf } from '../transaction/lost-fields.js';
+import { entryOf } from '../kernel/maps.js';
 import { splitKey } from '../values/collection-keys.js';
 import { type Fetcher, isOutage, type Need } from './extracts.js';
 

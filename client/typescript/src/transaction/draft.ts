@@ -6,10 +6,11 @@ import { RemoteWriter } from '../remote/remote-writer.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import { Results } from '../compute/results.js';
 import type { ReadContext, Snapshot } from '../view/snapshot.js';
-import type { Part } from '../wire/attempt.js';
+import { FIRST_VERSION_WITH_SAMPLED_TYPES, type Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { OtherForms } from './other-forms.js';
 import { Edits } from './edits.js';
+import { UnknownFields } from './unknown-fields.js';
 import { ShareWriter } from './share-writer.js';
 
 /** One run of a transaction's body. It is valid only until the body returns. */
@@ -24,6 +25,8 @@ export interface Transaction extends ReadContext {
   unchecked(): ReadContext;
   /** @internal */
   readonly edits: Edits;
+  /** @internal */
+  readonly unknownFields: UnknownFields;
   /** @internal */
   writer(share: string, identity?: ShareIdentity): ShareWriter;
   /** @internal */
@@ -112,6 +115,7 @@ export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 /** A transaction's private work on one snapshot. */
 export class Draft extends TrackedReads implements Transaction {
   readonly edits: Edits;
+  readonly unknownFields = new UnknownFields();
   readonly remoteWriters: RemoteWriter[] = [];
   readonly results = new Results();
   awaitsChange = false;
@@ -142,6 +146,7 @@ export class Draft extends TrackedReads implements Transaction {
       const value = body(this);
       this.#requireFinished(value);
       if (this.misuse) throw this.misuse;
+      this.unknownFields.check();
       this.edits.check();
       return this.#isStopped ? undefined : { value };
     } catch (failure) {
@@ -196,6 +201,12 @@ export class Draft extends TrackedReads implements Transaction {
       .map((writer) => (onlyReads ? { ...writer.toPart(), guards: [], writes: [] } : writer.toPart()))
       .filter(({ reads, guards, writes }) => reads.length + guards.length + writes.length > 0)
       .sort((a, b) => a.share - b.share);
+  }
+
+  /** Adds what the leader needs to judge blind writes, as far as this version of the protocol has it. */
+  withDeclarations(part: Part, version: number): Part {
+    const typed = version >= FIRST_VERSION_WITH_SAMPLED_TYPES ? this.edits.withSampledTypes(part) : part;
+    return this.unknownFields.withGuards(typed, version);
   }
 
   /** Returns the name of a share that the parts use and that has been deleted, if there is one. */

@@ -1,5 +1,5 @@
 import type { Part } from '../wire/attempt.js';
-import { entryOf } from './lost-fields.js';
+import { entryOf } from '../kernel/maps.js';
 
 /** A call's place among those that have run and are not yet sent. */
 export interface SendingPlace {

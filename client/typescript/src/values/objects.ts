@@ -2,6 +2,7 @@ import { MappingError } from '../errors.js';
 import { matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
+import { markingAll, placeOf } from './marks.js';
 import { type Layout, layoutOfField } from './shape.js';
 import { decodeValue, encodeContent, encodeValue, fieldsIn, isRecord, recordOf, Tag } from './values.js';
 
@@ -18,12 +19,13 @@ export function objectOf(value: Uint8Array): Uint8Array {
 export const encodeObject = (value: unknown): Uint8Array => objectOf(encodeValue(value));
 
 /** Without a layout, the type is the caller's word: nothing checks it. */
-export const decodeObject = <T>(object: Uint8Array, layout?: Layout): T => decodeValue(valueIn(object), layout) as T;
+export const decodeObject = <T>(object: Uint8Array, layout?: Layout, place?: string): T =>
+  decodeValue(valueIn(object), layout, '', place) as T;
 
 /** Decodes the object that a share has under a key, and names the key if it cannot. */
 export function decodeAt<T>(share: string, key: Key, object: Uint8Array, layout?: Layout): T {
   try {
-    return decodeObject(object, layout);
+    return markingAll(() => decodeObject(object, layout, placeOf(share, key)));
   } catch (cause) {
     throw new MappingError(share, describeKey(key), cause);
   }

@@ -1,4 +1,4 @@
-import { type Key, keyOfText } from '../kernel/keys.js';
+import { type Key, keyOfText, textOfKey } from '../kernel/keys.js';
 import type { Decimal, Duration, Instant, Ref, Uuid } from './types.js';
 
 interface Scalars {
@@ -54,17 +54,19 @@ export type Shaped<S> = AnyShape extends S
   ? unknown
   : S extends 'any'
     ? unknown
-    : S extends `${infer Name extends keyof Scalars}${'' | '?'}`
-      ? Exclude<Scalars[Name], Date>
-      : S extends readonly [infer Keys, infer Values]
-        ? Map<Shaped<Keys>, Shaped<Values>>
-        : S extends readonly [infer Element]
-          ? Shaped<Element>[]
-          : Flat<
-              { -readonly [Name in Exclude<keyof S, OptionalIn<S>>]: Shaped<S[Name]> } & {
-                -readonly [Name in OptionalIn<S>]?: Shaped<S[Name]> | null;
-              }
-            >;
+    : S extends keyof Scalars
+      ? Exclude<Scalars[S], Date>
+      : S extends `${infer Name}?`
+        ? Shaped<Name>
+        : S extends readonly [infer Keys, infer Values]
+          ? Map<Shaped<Keys>, Shaped<Values>>
+          : S extends readonly [infer Element]
+            ? Shaped<Element>[]
+            : Flat<
+                { -readonly [Name in Exclude<keyof S, OptionalIn<S>>]: Shaped<S[Name]> } & {
+                  -readonly [Name in OptionalIn<S>]?: Shaped<S[Name]> | null;
+                }
+              >;
 
 type OptionalIn<S> = { [Name in keyof S]: S[Name] extends `${string}?` | 'any' ? Name : never }[keyof S];
 type Flat<T> = { [Name in keyof T]: T[Name] } & {};
@@ -87,6 +89,8 @@ export interface Layout {
   readonly signature?: string;
 }
 
+export const ANY: Layout = { kind: 'any' };
+
 const NAMES = [
   'any',
   'string',
@@ -103,7 +107,7 @@ const NAMES = [
 
 const PRIMITIVES = ['number', 'bigint', 'boolean'] as const;
 
-export const signatureOf = (names: Iterable<Key>): string => [...names].sort().join('\0');
+const signatureOf = (names: Iterable<Key>): string => [...names].sort().join('\0');
 
 /** A shape may contain itself, through a getter. */
 export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): Layout {
@@ -127,11 +131,21 @@ export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): La
   return layout;
 }
 
-/** Returns the signatures of the records that values of these layouts can be or hold. */
-export function signaturesIn(layouts: readonly (Layout | undefined)[]): string[] {
-  const all = new Set(layouts);
-  for (const layout of all) [layout?.element, ...(layout?.fields?.values() ?? [])].forEach((part) => all.add(part));
-  return [...all].flatMap((layout) => layout?.signature ?? []);
+/** Tells whether a value of the layout can be or hold a record whose fields it names. */
+export const holdsRecords = (layout: Layout | undefined): boolean =>
+  layout !== undefined && (layout.kind === 'record' || holdsRecords(layout.element) || holdsRecords(layout.key));
+
+/** For a record with unknown fields, words the first primitive that it lacks. That has most likely been renamed, or is misspelt. */
+export function missingPrimitive(layout: Layout, fields: ReadonlyMap<Key, unknown>): string | undefined {
+  const [name, missing] = [...layout.fields!].find(([name, { isRequired }]) => isRequired && !fields.has(name)) ?? [];
+  if (!missing) return undefined;
+  const unknown = [...fields.keys()]
+    .filter((other) => !layout.fields!.has(other))
+    .map((other) => `'${textOfKey(other)}'`);
+  return (
+    `The record lacks '${textOfKey(name!)}', and has ${unknown.join(', ')}, which the shape lacks. ` +
+    `Correct the name in the shape, or if the field may be missing, declare it '${missing.kind}?'.`
+  );
 }
 
 export const layoutOfField = (record: Layout | undefined, name: Key): Layout | undefined =>

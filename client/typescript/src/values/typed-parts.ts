@@ -1,26 +1,15 @@
 import { type Fields, writeFields } from '../kernel/fields.js';
 import { keyOfBytes } from '../kernel/keys.js';
-import { Reader } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
 import { PLAIN_FIELD, valueIn } from './objects.js';
-import { fieldsIn, hasParts, KINDS, Tag } from './values.js';
+import { contentsOf } from './parts.js';
+import { hasParts, Tag } from './values.js';
 
 /** What JSON makes of the values that it cannot hold. */
 export const JSON_FORMS = new Map<number | undefined, number>([
   ...[Tag.uuid, Tag.instant, Tag.duration, Tag.decimal].map((tag) => [tag, Tag.string] as const),
   ...[Tag.bytes, Tag.set, Tag.map].map((tag) => [tag, Tag.record] as const),
 ]);
-
-/** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
-export function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
-  try {
-    return KINDS[value[0]!] === 'collection'
-      ? [undefined, new Reader(value.subarray(1)).all((part) => part.bytes())]
-      : [fieldsIn(value)];
-  } catch {
-    return [];
-  }
-}
 
 /** Returns those fields of an object that lead to values which JSON cannot hold, with only the tags of such values. */
 export function typesOf(object: Uint8Array | undefined): Uint8Array {

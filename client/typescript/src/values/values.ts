@@ -13,7 +13,16 @@ import {
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { toSafeNumber } from './collection-keys.js';
-import { type Layout, layoutOfElement, layoutOfField, layoutOfKey, type ValueKind } from './shape.js';
+import { isNew, marked, markOf, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
+import {
+  ANY,
+  type Layout,
+  layoutOfElement,
+  layoutOfField,
+  layoutOfKey,
+  missingPrimitive,
+  type ValueKind,
+} from './shape.js';
 import { Decimal, Duration, Instant, Opaque, Ref, revived, Uuid } from './types.js';
 
 export const Tag = {
@@ -55,26 +64,6 @@ const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 /** A `Map` or `Set` would turn a negative zero into 0, which may be another of its keys. It leaves a `Number` object as it is. */
 const NEGATIVE_ZERO_KEY: unknown = Object.freeze(Object(-0));
 
-/** The field that says which of a choice of records this is. Java stores a sealed interface so. */
-export const TYPE_FIELD = '$type';
-
-/**
- * A stored value that would not be written as it is stored, with the name of its field: a null, which to Java can differ from a missing
- * field, a negative zero, or a decimal that is read as a number.
- */
-export type StoredForm = readonly [name: Key, stored: Key];
-
-/**
- * A record that was read has this property, which holds its stored forms. So a proxy shows it too. A copy lacks it, and counts as built:
- * it is stored just the same, but is checked for fields that it may have left behind.
- */
-const READ = Symbol.for('hawser.read');
-const NO_FORMS: readonly StoredForm[] = Object.freeze([]);
-
-export type PlainRecord = Record<string, unknown> & { readonly [READ]?: readonly StoredForm[] };
-
-export const wasRead = (record: PlainRecord): boolean => record[READ] !== undefined;
-
 export const isNull = (value: unknown): value is null | undefined => value === null || value === undefined;
 
 /** It does not ask for this realm's `Object.prototype`, since a value may come from a frame or a test runner's sandbox. */
@@ -96,9 +85,10 @@ export interface Position {
 
 export const topOf = (layout?: Layout): Position => ({ path: '', layout, name: '' });
 
+/** An unknown field is kept or dropped as a whole, so nothing inside it is checked. */
 export const atField = ({ path, layout }: Position, name: Key): Position => ({
   path: `${path}/${name}`,
-  layout: layoutOfField(layout, name),
+  layout: layoutOfField(layout, name) ?? (layout && ANY),
   name,
   holder: layout,
 });
@@ -126,7 +116,8 @@ export function isStoredForm(stored: Uint8Array, layout: Layout | undefined): bo
 export interface EncodingContext {
   /** Returns the stored forms that the transaction has met in fields like this one. */
   formsAt(at: Position): Iterable<Key>;
-  onRecord(record: PlainRecord, at: Position, fields: Fields): void;
+  /** Is given each record, after those inside it, and may change its fields. It is told whether that is new, by `asNew`. */
+  onRecord(record: PlainRecord, at: Position, fields: Fields, isNew: boolean): void;
 }
 
 /** Encodes a value by the rules of docs/object-format.md. */
@@ -140,6 +131,7 @@ export const encodeContent = (value: unknown): Uint8Array =>
 class Encoder {
   /** The values that are being encoded, from the outermost. */
   readonly #open: unknown[] = [];
+  #isInNewRecord = false;
 
   constructor(
     private readonly context: EncodingContext | undefined,
@@ -157,9 +149,15 @@ class Encoder {
     const encoded = this.#write(new Writer(), revived(value), at, forms).finish();
     this.#open.pop();
     const [kind, declared] = [KINDS[encoded[0]!], at.layout?.kind];
-    const isNumeric = typeof value === 'number' || typeof value === 'bigint';
+    if ((typeof value === 'number' || typeof value === 'bigint') && (declared === 'number' || declared === 'bigint')) {
+      const fits =
+        declared === 'bigint'
+          ? Number.isInteger(Number(value))
+          : typeof value === 'number' || Number.isSafeInteger(Number(value));
+      if (fits) return encoded;
+      throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', and could not read ${value} back.`);
+    }
     if (!kind || !declared || declared === 'any' || declared === kind) return encoded;
-    if (isNumeric && (declared === 'number' || declared === 'bigint')) return encoded;
     throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', but the value has ${kind}.`);
   }
 
@@ -185,13 +183,19 @@ class Encoder {
 
   /** A field that is null is left out, unless such a field has been stored as null. */
   #encodeRecord(record: PlainRecord, at: Position): Uint8Array {
-    const [forms, fields]: [readonly StoredForm[], Fields] = [(this.keepsForms && record[READ]) || NO_FORMS, new Map()];
+    const [forms, fields]: [readonly StoredForm[], Fields] = [
+      (this.keepsForms && markOf(record)?.forms) || NO_FORMS,
+      new Map(),
+    ];
+    const wasInNewRecord = this.#isInNewRecord;
+    this.#isInNewRecord ||= isNew(record);
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
       if (!isNull(value) || (value === null && this.#formsAt(field, forms).includes(STORED_NULL)))
         fields.set(field.name, this.encode(value, field, forms));
     }
-    this.context?.onRecord(record, at, fields);
+    this.context?.onRecord(record, at, fields, this.#isInNewRecord);
+    this.#isInNewRecord = wasInNewRecord;
     return writeFields(fields);
   }
 
@@ -266,26 +270,28 @@ export function recordOf(fields: Uint8Array): Uint8Array {
 export const fieldsIn = (value: Uint8Array): Fields | undefined =>
   value[0] === Tag.record ? readFields(value.subarray(1)) : undefined;
 
-/** Fields that the layout lacks are decoded too, so that they travel with every copy of their record. */
-export const decodeValue = (bytes: Uint8Array, layout?: Layout, name: Key = ''): unknown =>
-  decode(bytes, layout, name, []);
+/** Fields that the layout lacks are decoded too, so that they travel with their record. The place is that of its object. */
+export const decodeValue = (bytes: Uint8Array, layout?: Layout, name: Key = '', place = ''): unknown =>
+  decode(bytes, layout, name, [], place);
 
 /** The name and the forms are those of the nearest field and record. */
-function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms: StoredForm[]): unknown {
+function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms: StoredForm[], place: string): unknown {
   const input = new Reader(bytes);
   const tag = input.byte();
   if (isStoredForm(bytes, layout)) forms.push([name, keyOfBytes(bytes)]);
   const kind = KINDS[tag];
   if (layout && kind && layout.kind !== kind && layout.kind !== 'any')
     return converted(decodeScalar(tag, input), kind, layout, name);
-  if (tag === Tag.record) return decodeRecord(input, layout);
+  if (tag === Tag.record) return decodeRecord(input, bytes, layout, place);
   if (kind !== 'collection') {
     const value = decodeScalar(tag, input);
     return layout?.kind === 'number' && typeof value === 'bigint' ? toSafeNumber(value) : value;
   }
-  const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms);
+  const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms, place);
   if (tag === Tag.map) {
-    const entries = input.all(() => [asKey(decode(input.bytes(), layoutOfKey(layout), name, forms)), next()] as const);
+    const entries = input.all(
+      () => [asKey(decode(input.bytes(), layoutOfKey(layout), name, forms, place)), next()] as const,
+    );
     return requireAll(new Map(inOrder(entries, ([key]) => key)), entries.length, name);
   }
   const elements = input.all(() => next());
@@ -328,30 +334,38 @@ function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, 
   throw new TypeError(`The shape has ${declared} for '${textOfKey(name)}', but the stored value has ${kind}.`);
 }
 
-function decodeRecord(input: Reader, layout: Layout | undefined): PlainRecord {
+function decodeRecord(input: Reader, bytes: Uint8Array, layout: Layout | undefined, place: string): PlainRecord {
   const forms: StoredForm[] = [];
   const record: PlainRecord = {};
+  let hasUnknownFields = false;
   while (input.hasMore) {
     const name = input.name();
-    const value = decodeField(input, name, layout, forms);
+    const ofField = layout && layoutOfField(layout, keyOfText(name));
+    hasUnknownFields ||= layout !== undefined && !ofField;
+    const value = decodeField(input, name, ofField, forms, place);
     if (name !== '__proto__') record[name] = value;
     else Object.defineProperty(record, name, { value, enumerable: true, writable: true, configurable: true });
   }
-  // Vue wraps no frozen array, and a proxy may only report a property that is fixed as it is.
-  return Object.defineProperty(record, READ, {
-    value: forms.length > 0 ? Object.freeze(forms) : NO_FORMS,
-    configurable: true,
-  });
+  if (!hasUnknownFields) return marked(record, layout, forms);
+  const fields = fieldsIn(bytes)!;
+  const [origin, missing] = [meetRecord(fields, layout, place), missingPrimitive(layout!, fields)];
+  if (missing) throw new TypeError(missing);
+  return marked(record, layout, forms, origin);
 }
 
 /** Most fields are strings and small integers. Those are read where they lie, as a view of their bytes would cost more than all else. */
-function decodeField(input: Reader, name: string, holder: Layout | undefined, forms: StoredForm[]): unknown {
+function decodeField(
+  input: Reader,
+  name: string,
+  layout: Layout | undefined,
+  forms: StoredForm[],
+  place: string,
+): unknown {
   const length = input.varint();
-  const layout = holder && layoutOfField(holder, keyOfText(name));
   const tag = length > 0 ? input.peek() : undefined;
   const isPlain = tag === Tag.string || (tag === Tag.integer && length <= SAFE_INTEGER_BYTES);
   if (!isPlain || (layout && layout.kind !== KINDS[tag]))
-    return decode(input.raw(length), layout, keyOfText(name), forms);
+    return decode(input.raw(length), layout, keyOfText(name), forms, place);
   const end = input.position + length;
   if (input.byte() === Tag.string) return input.text(length - 1);
   const zigzag = input.varint();

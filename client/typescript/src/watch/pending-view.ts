@@ -155,7 +155,7 @@ function holds(guard: Guard, copy: ShareCopy): boolean {
   if (copy.isInDoubt(guard.key)) return false;
   if (guard.kind === 'presence') return guard.present === (object !== undefined);
   if (guard.kind === 'between') return guard.min <= countIn(object) && countIn(object) <= guard.max;
-  return guard.kind === 'sampledTypes' || matches(object, guard.fields);
+  return !('fields' in guard) || matches(object, guard.fields);
 }
 
 function withWrites(copy: ShareCopy, all: readonly Write[]): ShareCopy | undefined {

@@ -11,9 +11,12 @@ export type Guard =
   | { kind: 'matches' | 'matchesExactly'; key: Key; fields: Uint8Array }
   | { kind: 'between'; key: Key; min: bigint; max: bigint }
   /** No object breaks it. It is a conflict if the range's first entry has gained a type beside these, which a write may have lost. */
-  | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array };
+  | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array }
+  /** No object breaks it. It is a conflict if a write would remove a field outside this tree, which has been stored since the snapshot. */
+  | { kind: 'onlyKnownFields'; key: Key; tree: Uint8Array };
 
 export const FIRST_VERSION_WITH_SAMPLED_TYPES = 10;
+export const FIRST_VERSION_WITH_KNOWN_FIELDS = 11;
 
 /** What an attempt did in one share. */
 export interface Part {
@@ -105,5 +108,7 @@ function writeGuard(out: Writer, guard: Guard): Writer {
       return out.byte(3).key(guard.key).signed(guard.min).signed(guard.max);
     case 'sampledTypes':
       return out.byte(231).key(guard.key).key(guard.range.from).key(guard.range.to).bytes(guard.types);
+    case 'onlyKnownFields':
+      return out.byte(232).key(guard.key).bytes(guard.tree);
   }
 }

@@ -1,9 +1,9 @@
 import { readdirSync, readFileSync } from 'node:fs';
-import { Hawser, Instant, type Transaction, lessThan } from '@hawser/client';
+import { asNew, Hawser, Instant, type SharedMap, type Transaction, lessThan } from '@hawser/client';
 import { renderToStaticMarkup } from 'react-dom/server';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { useCluster } from '../support/cluster.js';
-import { type Container, loadShip } from './move.js';
+import { CONTAINER, type Container, loadShip } from './move.js';
 import { Slots } from './Slots.js';
 
 // These tests import the package by its name, and so try what was built, as an application would get it.
@@ -40,10 +40,10 @@ test('the first program moves a container, and a component shows it', async () =
 test("the lift's guard lets it happen once", async () => {
   const hawser = await connect();
   const share = await hawser.create('crane');
-  const yard = share.map<Container>('slots');
+  const yard = share.map('slots').withShape(CONTAINER);
   await hawser.transact((tx) => yard.put(tx, 'A-12', { number: 'MSKU1', status: 'IN_YARD', weightKg: 21_000 }));
 
-  const schedule = share.list<{ container: string }>('schedule');
+  const schedule = share.list('schedule').withShape({ container: 'string' });
   const cranesBusy = share.counter('cranesBusy').bounded(0, 4);
   const log = share.queue<string>('log');
 
@@ -69,9 +69,10 @@ test("the lift's guard lets it happen once", async () => {
 
 test('a spread and an update keep unknown fields, a rebuilt object is refused, and an overwrite keeps nothing', async () => {
   const hawser = await connect();
-  const boxes = (await hawser.create('puts')).map<{ number: string; note?: string; seal?: string }>('boxes');
+  const boxes = (await hawser.create('puts')).map('boxes').withShape({ number: 'string', note: 'string?' });
+  const newer = boxes.withShape('any') as SharedMap<string, unknown>;
   await hawser.transact((tx) => {
-    for (const key of ['A-13', 'A-14', 'A-15']) boxes.put(tx, key, { number: 'old', note: 'wet', seal: 'S1' });
+    for (const key of ['A-13', 'A-14', 'A-15']) newer.put(tx, key, { number: 'old', note: 'wet', seal: 'S1' });
   });
 
   await expect(hawser.transact((tx) => boxes.put(tx, 'A-13', { number: 'old', note: 'dented' }))).rejects.toThrow(
@@ -81,37 +82,39 @@ test('a spread and an update keep unknown fields, a rebuilt object is refused, a
     // Each of these keeps the fields that the program does not know.
     boxes.put(tx, 'A-13', { ...boxes.require(tx, 'A-13'), note: 'dented' });
     boxes.update(tx, 'A-14', { set: { note: null } });
-    // This is another box, and nothing that A-15 held is kept.
+    // These are other boxes. The first drops all that A-15 held.
     boxes.overwrite(tx, 'A-15', { number: 'MSKU3' });
+    boxes.put(tx, 'A-16', asNew({ number: 'MSKU4' }));
   });
 
-  expect(boxes.values(hawser.snapshot())).toEqual([
+  expect(newer.values(hawser.snapshot())).toEqual([
     { number: 'old', note: 'dented', seal: 'S1' },
     { number: 'old', seal: 'S1' },
     { number: 'MSKU3' },
+    { number: 'MSKU4' },
   ]);
 });
 
 test('with a shape, an optional field can be left out', async () => {
-  interface Call {
-    vessel: string;
-    eta?: Instant;
-    fee: number;
-    lifts: { crane: string; count: number }[];
-  }
   const hawser = await connect();
   const share = await hawser.create('shapes');
+  interface Call {
+    state: 'DUE' | 'BERTHED';
+    eta?: Instant;
+    fee?: number;
+    lifts: { crane: string; count: number }[];
+  }
   const calls = share.map<Call>('calls').withShape({
-    vessel: 'string',
-    eta: 'instant',
-    fee: 'number',
+    state: 'string',
+    eta: 'instant?',
+    fee: 'number?',
     lifts: [{ crane: 'string', count: 'number' }],
   });
-  await hawser.transact((tx) => calls.put(tx, 'a', { vessel: 'Ada', eta: new Instant(5), fee: 1, lifts: [] }));
+  await hawser.transact((tx) => calls.put(tx, 'a', { state: 'DUE', eta: new Instant(5), fee: 1, lifts: [] }));
 
-  await hawser.transact((tx) => calls.put(tx, 'a', { vessel: 'Bo', fee: 2, lifts: [] }));
+  await hawser.transact((tx) => calls.put(tx, 'a', { state: 'BERTHED', fee: 2, lifts: [] }));
 
-  expect(calls.get(hawser.snapshot(), 'a')).toEqual({ vessel: 'Bo', fee: 2, lifts: [] });
+  expect(calls.get(hawser.snapshot(), 'a')).toEqual({ state: 'BERTHED', fee: 2, lifts: [] });
 });
 
 test('every sample in docs/typescript.md is in this folder or in the React example', () => {
@@ -129,7 +132,7 @@ test('every sample in docs/typescript.md is in this folder or in the React examp
 test('a crane is booked at the leader', async () => {
   const hawser = await connect();
   const share = await hawser.create('quay');
-  const cranes = share.map<{ nextFree: number; jobs: number }>('cranes');
+  const cranes = share.map('cranes').withShape({ nextFree: 'number', jobs: 'number' });
   await hawser.transact((tx) => cranes.put(tx, 'QC1', { nextFree: 0, jobs: 0 }));
 
   const booked = await hawser.transact((tx) =>

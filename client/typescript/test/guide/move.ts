@@ -1,15 +1,12 @@
-import { Hawser } from '@hawser/client';
+import { Hawser, type Shaped } from '@hawser/client';
 
-export interface Container {
-  number: string;
-  status: 'IN_YARD' | 'ON_CRANE' | 'LOADED';
-  weightKg: number;
-}
+export const CONTAINER = { number: 'string', status: 'string', weightKg: 'number', note: 'string?' } as const;
+export type Container = Shaped<typeof CONTAINER>;
 
 export async function loadShip(addresses: string): Promise<boolean> {
   const hawser = await Hawser.connect(addresses);
-  const yard = (await hawser.create('yard/A')).map<Container>('slots');
-  const ship = (await hawser.create('berth/1')).map<Container>('slots');
+  const yard = (await hawser.create('yard/A')).map('slots').withShape(CONTAINER);
+  const ship = (await hawser.create('berth/1')).map('slots').withShape(CONTAINER);
   hawser.watch((snapshot) => console.log(`yard [${yard.keys(snapshot)}], ship [${ship.keys(snapshot)}]`));
 
   await hawser.transact((tx) => yard.put(tx, 'A-12', { number: 'MSKU1', status: 'IN_YARD', weightKg: 21_000 }));

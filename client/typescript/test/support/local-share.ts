@@ -18,6 +18,7 @@ export class LocalShare {
     const draft = new Draft(this.snapshot, '', 1);
     const writer = draft.writer('yard');
     const ending = draft.execute(body);
+    if (draft.unknownFields.mustRunAgain) return this.run(body);
     if (ending && 'failure' in ending) throw ending.failure;
     this.snapshot = this.#snapshotOf(writer.tree);
     return draft;
@@ -26,4 +27,13 @@ export class LocalShare {
   #snapshotOf(tree: Tree): Snapshot {
     return new Snapshot(0, new Map([['yard', new ShareCopy(1, this.#identity, tree)]]), new Moment());
   }
+}
+
+/** Returns a local share whose map `boxes` has these values. `boxes` has no shape, and `any` has no checks. */
+export function storing(values: Record<string, unknown>) {
+  const local = new LocalShare();
+  const boxes = local.share.map('boxes');
+  const any = boxes.withShape('any');
+  local.run((tx) => Object.entries(values).forEach(([key, value]) => any.put(tx, key, value)));
+  return { local, boxes, any, stored: () => Object.fromEntries(boxes.scan(local.snapshot)) };
 }

@@ -40,7 +40,7 @@ function openSocket(url) {
 
 const hawser = await Hawser.connect(addresses, { openSocket, deadlineMs: 60_000 });
 const [desk, left, right] = await hawser.open(['desk', 'left', 'right']);
-const [numbers, holders] = [desk.map('numbers'), desk.map('holders', 'integer')];
+const [numbers, holders] = [desk.map('numbers').withShape({ next: 'number' }), desk.map('holders', 'integer')];
 const sides = [left, right].map((share) => share.counter('weight'));
 
 let seen = { time: 0, next: 0 };

@@ -54,7 +54,7 @@ const dice = new Dice(Number(BigInt.asUintN(32, BigInt(seed))));
 const blockOf = (number, share) => ({
   number,
   share,
-  slots: share.map('slots'),
+  slots: share.map('slots').withShape({ container: 'string', stamp: 'string' }),
   trucks: share.queue('trucks'),
   plan: share.list('plan'),
   counter: (key) => (key === 'tally' ? share.counter(key) : share.counter(key).bounded(0, COUNTER_LIMIT)),

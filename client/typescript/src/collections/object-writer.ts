@@ -1,0 +1,207 @@
+import { Program } from '../compute/program.js';
+import type { UpdateResult } from '../compute/results.js';
+import { compile, type Update } from '../compute/update.js';
+import { NO_BYTES, onlyFields, readFields } from '../kernel/fields.js';
+import { type Key, type KeyRange, textOfKey } from '../kernel/keys.js';
+import { scan } from '../kernel/tree.js';
+import type { Transaction } from '../transaction/draft.js';
+import type { ShareWriter } from '../transaction/share-writer.js';
+import { refusalAt, type Site } from '../transaction/site.js';
+import {
+  extendedIn,
+  judgeRecord,
+  missingShape,
+  requireInShape,
+  type WrittenRecord,
+} from '../transaction/unknown-fields.js';
+import { KEY_CODECS, LEASE_NOTES, noteKeyOf, prefixOf } from '../values/collection-keys.js';
+import type { Origin } from '../values/marks.js';
+import { difference, namesIn, objectOf, patchOf, PLAIN_FIELD, valueIn } from '../values/objects.js';
+import { holdsRecords } from '../values/shape.js';
+import { encodeValue, hasParts, topOf } from '../values/values.js';
+import { ComputedUpdate, explaining } from './computed-update.js';
+import { guardUpdate } from './update-guard.js';
+
+/** So many stored values show most of the fields that may be missing. */
+const EXAMPLES = 100;
+
+/** Makes one write of a map's, a list's or a queue's value, and tells the run what that stores and removes. */
+export class ObjectWriter {
+  /** @param values the keys under which the collection has its values */
+  constructor(
+    private readonly tx: Transaction,
+    private readonly writer: ShareWriter,
+    private readonly site: Site,
+    private readonly prefix: Key,
+    private readonly values: KeyRange,
+  ) {
+    // A write that throws must not have counted, since a body may catch that.
+    writer.base.requireOpen(site.key);
+  }
+
+  put(value: unknown): void {
+    const { tx, writer, site } = this;
+    if (!tx.edits.remove(site, writer)) this.#sample();
+    const [encoded, records] = this.#encode(value, 'put');
+    const [object, known] = [objectOf(encoded), site.layout?.fields];
+    const isFlat = known && !known.has(PLAIN_FIELD) && ![...known.values()].some(holdsRecords);
+    const mayReplace = isFlat && records.length === 1 && !records[0]!.origin && writer.writesTo(site.key).length === 0;
+    this.#remove({ isGuarded: mayReplace });
+    this.#onStored(encoded, records);
+    if (!mayReplace || writer.hasRead(site.key)) return this.#writeWhole(object);
+    // This write is its own guard, as the leader checks that the object has no other fields.
+    writer.write({ kind: 'replace', key: site.key, object: patchOf(encoded, [PLAIN_FIELD, ...known.keys()]) });
+  }
+
+  overwrite(value: unknown): void {
+    const { tx, writer, site } = this;
+    const [encoded, records] = this.#encode(value, 'overwrite');
+    const object = objectOf(encoded);
+    tx.edits.remove(site, writer, 'overwritten');
+    this.#drop();
+    tx.unknownFields.onStored(site, records);
+    this.#writeWhole(object);
+  }
+
+  append(value: unknown): void {
+    this.#sample();
+    const [encoded, records] = this.#encode(value, 'put');
+    this.writer.write({ kind: 'append', key: this.prefix, object: objectOf(encoded) });
+    this.#onStored(encoded, records);
+  }
+
+  delete(): void {
+    this.tx.edits.remove(this.site, this.writer);
+    this.#remove();
+    this.writer.write({ kind: 'delete', key: this.site.key });
+  }
+
+  discard(): void {
+    this.#drop();
+    this.writer.write({ kind: 'delete', key: this.site.key });
+  }
+
+  update<V, R extends keyof V>(update: Update<V, R>): UpdateResult<Pick<V, R>> {
+    const { tx, writer, site } = this;
+    const [{ key, layout }, share] = [site, writer.base.name];
+    const { set, setByCode, onlyIf, code } = explaining(share, key, () => compile<V>(update));
+    if (!layout && (namesIn(set).length > 0 || code.some(({ op }) => op === 'store')))
+      throw missingShape(site, this.#examples(writer.peek(key) ? [] : [encodeValue(set)]));
+    for (const name of namesIn(onlyIf)) requireInShape(site, topOf(layout), name);
+    if (code.length === 0) {
+      // A record that was read brings its stored forms, so it is not copied.
+      const patch = this.#patchFor(update.set ?? {});
+      guardUpdate(writer, key, onlyIf, layout);
+      writer.write({ kind: 'patchIfPresent', key, object: patch });
+    } else {
+      const program = explaining(share, key, () => new Program(code, layout));
+      // The leader checks the type only of a field that it loads.
+      const computed = namesIn(update.set ?? {}).filter((name) => program.names.includes(name));
+      if (computed.length > 0) tx.edits.remove(site, writer, 'removed', computed);
+      // These go into no patch, but must fit the stored types like any that do.
+      this.#patchFor(setByCode);
+      new ComputedUpdate(writer, key, layout, program, this.#patchFor(set)).write(onlyIf, tx.results.count);
+    }
+    return update.returning?.length ? tx.results.add(layout) : { values: {} as Pick<V, R> };
+  }
+
+  #patchFor(set: object): Uint8Array {
+    const [{ tx, writer, site }, names] = [this, namesIn(set)];
+    if (names.length === 0) return NO_BYTES;
+    for (const name of names) requireInShape(site, topOf(site.layout), name);
+    const stored = readFields(tx.edits.remove(site, writer, 'removed', names));
+    if (!names.every((name) => stored.has(name))) this.#sample();
+    const [encoded, records] = this.#encode(set, 'put');
+    const patch = patchOf(encoded, names);
+    for (const [name, value] of readFields(patch)) {
+      const field = site.layout?.fields?.get(name);
+      if (field?.isRequired && value.length <= 1 && !value[0])
+        throw refusalAt(
+          site,
+          `It removes '${textOfKey(name)}'. If that field may be missing, declare it '${field.kind}?'.`,
+        );
+    }
+    const mayRemoveRecords = (name: Key) =>
+      holdsRecords(site.layout?.fields?.get(name)) || hasParts(stored.get(name) ?? NO_BYTES);
+    if (names.some(mayRemoveRecords)) this.#remove({ names });
+    // The last is the patch itself, which is no record.
+    this.#onStored(encoded, records.slice(0, -1));
+    return patch;
+  }
+
+  #sample(): void {
+    this.tx.edits.sample(this.site, this.writer, this.prefix, this.values);
+  }
+
+  #encode(value: unknown, how: 'put' | 'overwrite'): [Uint8Array, WrittenRecord[]] {
+    const [{ tx, site }, records] = [this, [] as WrittenRecord[]];
+    const encoded = encodeValue(value, topOf(site.layout), {
+      formsAt: (at) => tx.edits.formsAt(site, at, how === 'overwrite'),
+      onRecord: (record, at, fields, isNew) =>
+        records.push(judgeRecord(site, record, at, fields, isNew || how === 'overwrite')),
+    });
+    if (records.some(({ at }) => !at.layout)) throw missingShape(site, this.#examples([encoded]));
+    return [encoded, records];
+  }
+
+  #onStored(encoded: Uint8Array, records: readonly WrittenRecord[]): void {
+    this.tx.edits.onWritten(this.site, encoded);
+    this.tx.unknownFields.onStored(this.site, records);
+  }
+
+  /**
+   * Looks for unknown fields in what a write takes from the key, which is the object or the named fields. If there are some, the key counts
+   * as read. If not, the write stays blind, and the leader denies it should one have arrived since the snapshot.
+   */
+  #remove({ names, isGuarded }: { names?: readonly Key[]; isGuarded?: boolean } = {}): void {
+    const { tx, writer, site } = this;
+    if (site.layout?.kind === 'any') return;
+    const extended = this.#lookAtStored(names);
+    if (writer.isUnseen(site.key)) {
+      if (extended.length > 0) writer.dependOn(site.key);
+      else if (!isGuarded) tx.unknownFields.onBlindRemoval(writer, site, this.prefix);
+    }
+    if (extended.length > 0 && !site.layout) throw missingShape(site, this.#examples([]));
+    tx.unknownFields.onRemoved(site, extended);
+  }
+
+  /** What is dropped on purpose may still show that the shape is outdated. */
+  #drop(): void {
+    if (holdsRecords(this.site.layout)) this.#lookAtStored();
+  }
+
+  /** Returns the records with unknown fields that the key holds. In a share that is not open, the run is repeated if it turns out to hold one. */
+  #lookAtStored(names?: readonly Key[]): Origin[] {
+    const { tx, writer, site } = this;
+    const look = (object: Uint8Array | undefined) => (object ? extendedIn(site, onlyFields(object, names)) : []);
+    const extended = look(writer.peek(site.key));
+    if (writer.isUnfetched?.(site.key)) tx.edits.expect(writer, site.key, (object) => look(object).length === 0);
+    return extended;
+  }
+
+  /** Returns these values and some stored ones, from which to guess a shape. */
+  #examples(written: readonly Uint8Array[]): Uint8Array[] {
+    const { writer, site } = this;
+    const stored = [writer.peek(site.key), ...scan(writer.tree, this.values, EXAMPLES).map(({ object }) => object)];
+    return [...written, ...stored.flatMap((object) => (object ? valueIn(object) : []))];
+  }
+
+  /** If the key has been read, its object is still there at commit, and only the difference needs to be sent. */
+  #writeWhole(object: Uint8Array): void {
+    const [{ writer }, { key }] = [this, this.site];
+    const stored = writer.hasRead(key) ? writer.peek(key) : undefined;
+    const patch = stored && difference(stored, object);
+    if (patch?.length === 0 && !mayBeLeased(writer, key)) return;
+    writer.write(
+      patch?.length && patch.length < object.length
+        ? { kind: 'patch', key, object: patch }
+        : { kind: 'put', key, object },
+    );
+  }
+}
+
+/** Even an equal value ends a lease. In a share that is not open, sending it costs less than asking. */
+function mayBeLeased(writer: ShareWriter, key: Key): boolean {
+  const note = prefixOf(LEASE_NOTES, KEY_CODECS.string.kinds.map) + KEY_CODECS.string.encode(noteKeyOf(key));
+  return writer.isUnfetched?.(note) === true || writer.peek(note) !== undefined;
+}

@@ -1,0 +1,84 @@
+import { type Fields, writeFields } from '../kernel/fields.js';
+import { type Key, keyOfBytes } from '../kernel/keys.js';
+import type { Layout } from './shape.js';
+
+/**
+ * A stored value that would not be written as it is stored, with the name of its field: a null, which to Java can differ from a missing
+ * field, a negative zero, or a decimal that is read as a number.
+ */
+export type StoredForm = readonly [name: Key, stored: Key];
+
+/** A stored record that has unknown fields, which are those that its shape lacks. */
+export interface Origin {
+  /** The share and key of its object. */
+  readonly place: string;
+  /** All its fields, encoded. */
+  readonly record: Key;
+  readonly unknown: Key;
+}
+
+/** What a record that was read knows of itself. It is frozen, because Vue wraps no frozen object and so leaves it as it is. */
+export interface Mark {
+  readonly forms: readonly StoredForm[];
+  /** The signature of its shape, if that was outdated. */
+  readonly signature?: string;
+  readonly origin?: Origin | undefined;
+}
+
+const READ = Symbol.for('hawser.read');
+const NEW = Symbol.for('hawser.new');
+export const NO_FORMS: readonly StoredForm[] = Object.freeze([]);
+const PLAIN: Mark = Object.freeze({ forms: NO_FORMS });
+
+export type PlainRecord = Record<string, unknown> & { readonly [READ]?: Mark; readonly [NEW]?: true };
+
+/** The signatures of the outdated shapes: those of which this process has met a record with unknown fields. It only grows. */
+export const OUTDATED = new Set<string | undefined>();
+
+export const markOf = (record: PlainRecord): Mark | undefined => record[READ];
+export const isNew = (value: object): boolean => (value as PlainRecord)[NEW] === true;
+export const placeOf = (share: string, key: Key): string => `${share}\0${key}`;
+
+/** Returns nothing if the record has no unknown fields. Otherwise its shape is outdated from now on. */
+export function meetRecord(fields: Fields, layout: Layout | undefined, place: string): Origin | undefined {
+  const unknown = new Map([...fields].filter(([name]) => !layout?.fields?.has(name)));
+  if (unknown.size === 0) return undefined;
+  if (layout?.fields) OUTDATED.add(layout.signature);
+  return Object.freeze({ place, record: keyOfBytes(writeFields(fields)), unknown: keyOfBytes(writeFields(unknown)) });
+}
+
+/**
+ * Marks a record as read. A spread takes the mark along only once the shape is outdated, which is when it needs it. So in a program of one
+ * version, records compare and print like any plain object.
+ */
+export function marked(
+  record: PlainRecord,
+  layout: Layout | undefined,
+  forms: StoredForm[],
+  origin?: Origin,
+): PlainRecord {
+  const enumerable = OUTDATED.size > 0 && OUTDATED.has(layout?.signature);
+  const value =
+    enumerable || forms.length > 0
+      ? Object.freeze({ forms: Object.freeze(forms), ...(enumerable && { signature: layout!.signature, origin }) })
+      : PLAIN;
+  return Object.defineProperty(record, READ, { value, enumerable, writable: true, configurable: true });
+}
+
+/** Reads again if a shape turns out to be outdated, since the records before that one got no mark that a spread takes along. */
+export function markingAll<T>(read: () => T): T {
+  const before = OUTDATED.size;
+  const value = read();
+  return OUTDATED.size === before ? value : read();
+}
+
+/**
+ * Returns a copy of a record that says: this is a new thing, and so is all that was built inside it. It is no copy of a stored record,
+ * so it can be stored even after the process has met fields that its shape lacks.
+ */
+export function asNew<T extends object>(record: T): T {
+  const prototype = Object.getPrototypeOf(record) as object | null;
+  if (prototype !== null && Object.getPrototypeOf(prototype) !== null)
+    throw new TypeError('asNew takes a plain object. In an array, a set or a map, pass it each new record.');
+  return Object.create(prototype, { ...Object.getOwnPropertyDescriptors(record), [NEW]: { value: true } }) as T;
+}

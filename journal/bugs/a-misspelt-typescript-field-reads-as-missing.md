@@ -1,0 +1,15 @@
+# A misspelt or renamed field reads as missing in TypeScript
+
+Reports: none. Harm: wrong answer. State: fixed.
+
+**Found by** looking for the siblings of the Java field that reads as zero.
+
+**How it showed.** With the shape `{ wieghtKg: 'number' }`, a box of 21 tonnes was read with an undefined weight, for which every comparison is false. A put or an update with a misspelt name stored a second field.
+
+**Cause.** Any field of a shape could be missing, and any other could be written.
+
+**Fix.** A read throws if a number or boolean is missing while the record has a field that the shape lacks. `'number?'` declares one that may be missing. A write throws if it names a field that the shape lacks, unless the record was read with that field and has it unchanged.
+
+We did not do the same for strings and nested records. Java leaves those out when they are null, so a page with a careless shape would have stopped showing anything on the day that a newer program stored its first field.
+
+**Test.** "A misspelt field" in `shapes.test.ts`.
