@@ -59,13 +59,14 @@ export type {
 export type { Range } from './range.js';
 export type { Share } from './share.js';
 export type { LongRunning, TransactionOptions } from './transaction/calls.js';
-export type { Transaction } from './transaction/draft.js';
+export type { Transaction } from './transaction/transaction.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
 export { asNew } from './values/marks.js';
 export type { Shape, Shaped } from './values/shape.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
-export type { Changes } from './view/changes.js';
-export type { ReadContext, Snapshot } from './view/snapshot.js';
+export type { Changes } from './view/snapshot.js';
+export type { Snapshot } from './view/snapshot.js';
+export type { ReadContext } from './view/read-context.js';
 export type { Unsubscribe } from './watch/listeners.js';
 export type { TransactionId } from './wire/id.js';
 export type { Match } from './remote/find.js';

@@ -3,12 +3,13 @@ import type { Engine } from './engine.js';
 import { LeaseLostError } from './errors.js';
 import { Handle } from './handle.js';
 import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
-import { Draft, type Transaction } from './transaction/draft.js';
+import { Draft } from './transaction/draft.js';
+import type { Transaction } from './transaction/transaction.js';
 import { describeKey, KEY_CODECS, LEASE_NOTES, noteKeyOf } from './values/collection-keys.js';
 import { encodeObject } from './values/objects.js';
 import { ANY } from './values/shape.js';
 import { ShareIdentity } from './view/share-identity.js';
-import type { ReadContext } from './view/snapshot.js';
+import type { ReadContext } from './view/read-context.js';
 
 const MIN_TTL_MS = 2000;
 const MAX_TTL_MS = 86_400_000;

@@ -22,7 +22,7 @@ import type { Share } from './share.js';
 import { keyOfBytes } from './kernel/keys.js';
 import { asNew } from './values/marks.js';
 import { encodeContent, isRecord } from './values/values.js';
-import type { ReadContext } from './view/snapshot.js';
+import type { ReadContext } from './view/read-context.js';
 import { LiveQuery } from './watch/live-query.js';
 
 const LOOK_AGAIN_MS = 1000;

@@ -1,7 +1,7 @@
 import { Handle } from '../handle.js';
 import { type Key, type KeyRange, withPrefix } from '../kernel/keys.js';
 import { count, type Entry } from '../kernel/tree.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import type { Site } from '../transaction/site.js';
 import { prefixOf } from '../values/collection-keys.js';
@@ -9,8 +9,8 @@ import { markingAll } from '../values/marks.js';
 import { decodeAt } from '../values/objects.js';
 import type { Layout } from '../values/shape.js';
 import type { ShareCopy, ShareReader } from '../view/share-copy.js';
-import { type Changes, copyBefore } from '../view/changes.js';
-import type { ReadContext } from '../view/snapshot.js';
+import { type SnapshotPair, copyBefore } from '../view/changes.js';
+import type { ReadContext } from '../view/read-context.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import { KeyTypeCheck } from './key-type.js';
 import { ObjectWriter } from './object-writer.js';
@@ -40,12 +40,12 @@ export abstract class SharedCollection extends Handle {
   }
 
   /** Tells whether the changes touch this collection, if only in that some of it goes into doubt or comes out of it. */
-  changedIn(changes: Changes): boolean {
+  changedIn(changes: SnapshotPair): boolean {
     const doubted = this.#copyAfter(changes)?.spansDoubtedDifferently(copyBefore(changes, this.share), this.range);
     return Boolean(doubted?.length) || !this.changed(changes).next().done;
   }
 
-  protected *changed(changes: Changes): Generator<Key> {
+  protected *changed(changes: SnapshotPair): Generator<Key> {
     const after = this.#copyAfter(changes);
     if (!after) return;
     let isUnchanged = true;
@@ -58,7 +58,7 @@ export abstract class SharedCollection extends Handle {
   }
 
   /** Closing a share deletes nothing, so one that is no longer open, or unavailable, has no changes. */
-  #copyAfter(changes: Changes): ShareCopy | undefined {
+  #copyAfter(changes: SnapshotPair): ShareCopy | undefined {
     const copy = changes.after.copies.get(this.share);
     return copy?.identity.generation === this.identity.generation ? copy : undefined;
   }

@@ -1,9 +1,9 @@
 import { counterHolding, countIn } from '../kernel/fields.js';
 import { MAX_I64, MIN_I64, toI64 } from '../kernel/writer.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { Kind, toSafeNumber } from '../values/collection-keys.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 

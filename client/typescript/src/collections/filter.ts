@@ -1,5 +1,5 @@
 import { Handle } from '../handle.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import type { Index } from './local-index.js';
 
 /** The entries of a map that pass a test. Each version of an entry is tested once, so a commit costs only what it has changed. */

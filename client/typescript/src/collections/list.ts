@@ -5,10 +5,10 @@ import { NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
 import { bytesOfKey, type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
 import { put, remove, scan, type Tree } from '../kernel/tree.js';
 import type { Where, Write } from '../kernel/writes.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 

@@ -7,7 +7,7 @@ import { describeKey } from '../values/collection-keys.js';
 import { markingAll } from '../values/marks.js';
 import { encodeContent, isNull } from '../values/values.js';
 import type { ShareReader } from '../view/share-copy.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 
 /** What an index needs of its map. */
 interface Source<K, V> {

@@ -4,14 +4,14 @@ import { HawserError, KeyOccupiedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Entry, get } from '../kernel/tree.js';
 import { requireNumbers } from '../kernel/writer.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import { checkedKey, describeKey, type KeyCodec, splitKey } from '../values/collection-keys.js';
 import { decodeAt } from '../values/objects.js';
 import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import { Ref } from '../values/types.js';
 import { PENDING_MARK, type ShareCopy } from '../view/share-copy.js';
-import { type Changes, copyBefore } from '../view/changes.js';
-import type { ReadContext } from '../view/snapshot.js';
+import { type SnapshotPair, copyBefore } from '../view/changes.js';
+import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
 import { Filter } from './filter.js';
 import { KeyTypeCheck } from './key-type.js';
@@ -171,12 +171,12 @@ export class SharedMap<K, V> extends SharedCollection {
   }
 
   /** Returns the keys that were added, changed or deleted, or went into doubt or came out of it. Reading one may throw `InDoubtError`. */
-  changedKeys(changes: Changes): K[] {
+  changedKeys(changes: SnapshotPair): K[] {
     return Array.from(this.changed(changes), (key) => this.#decode(key));
   }
 
   /** Returns the old and the new value of each entry that differs, in key order. */
-  changes(changes: Changes): EntryChange<K, V>[] {
+  changes(changes: SnapshotPair): EntryChange<K, V>[] {
     const valueIn = (copy: ShareCopy | undefined, key: Key) => {
       const object = copy?.isInDoubt(key) ? undefined : get(copy?.tree, key);
       return object && this.decode<V>({ key, object });

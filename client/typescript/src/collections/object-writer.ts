@@ -4,7 +4,7 @@ import { compile, type Update } from '../compute/update.js';
 import { NO_BYTES, onlyFields, readFields } from '../kernel/fields.js';
 import { type Key, type KeyRange, textOfKey } from '../kernel/keys.js';
 import { scan } from '../kernel/tree.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { refusalAt, type Site } from '../transaction/site.js';
 import {

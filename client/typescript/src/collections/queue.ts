@@ -1,7 +1,7 @@
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import { Kind } from '../values/collection-keys.js';
 import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 

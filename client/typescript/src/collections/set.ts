@@ -1,8 +1,8 @@
 import { NO_BYTES } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
-import type { Transaction } from '../transaction/draft.js';
+import type { Transaction } from '../transaction/transaction.js';
 import { checkedKey, type KeyCodec } from '../values/collection-keys.js';
-import type { ReadContext } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 

@@ -1,7 +1,7 @@
 import { RefusedError, ShareNotOpenError } from '../errors.js';
 import { refused } from '../outcomes.js';
-import { requireOutsideBody } from '../transaction/draft.js';
-import type { ReadContext } from '../view/snapshot.js';
+import { requireOutsideBody } from '../transaction/running-body.js';
+import type { ReadContext } from '../view/read-context.js';
 import { Extracts, type Fetched, type Fetcher } from './extracts.js';
 import { RemoteWriter } from './remote-writer.js';
 

@@ -1,3 +1,4 @@
+import type { Moment } from '../connection/moment.js';
 import { ShareDeletedError } from '../errors.js';
 import type { Key } from '../kernel/keys.js';
 import { type Extracts, NOTHING } from '../remote/extracts.js';
@@ -5,33 +6,16 @@ import type { Glimpses } from '../remote/glimpses.js';
 import { RemoteWriter } from '../remote/remote-writer.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 import { Results } from '../compute/results.js';
-import type { ReadContext, Snapshot } from '../view/snapshot.js';
+import type { Snapshot } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 import { FIRST_VERSION_WITH_SAMPLED_TYPES, type Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { OtherForms } from './other-forms.js';
 import { Edits } from './edits.js';
 import { UnknownFields } from './unknown-fields.js';
+import { setExecuting } from './running-body.js';
 import { ShareWriter } from './share-writer.js';
-
-/** One run of a transaction's body. It is valid only until the body returns. */
-export interface Transaction extends ReadContext {
-  /** A call that has waited for over a minute gets a new one, unless you gave it its id. The outcome has the last. */
-  readonly id: TransactionId;
-  /** Counts the runs of the body, from 1. */
-  readonly run: number;
-  /** Ends this run, and starts the next when something that it has read changes. With a share that is not open, it looks again and again. */
-  awaitChange(): never;
-  /** Returns the run's snapshot, without its writes. The commit is not checked against what is read there, so use it only to search. */
-  unchecked(): ReadContext;
-  /** @internal */
-  readonly edits: Edits;
-  /** @internal */
-  readonly unknownFields: UnknownFields;
-  /** @internal */
-  writer(share: string, identity?: ShareIdentity): ShareWriter;
-  /** @internal */
-  readonly results: Results;
-}
+import type { Transaction } from './transaction.js';
 
 /** Reads a snapshot, and remembers what was read. */
 export class TrackedReads implements ReadContext {
@@ -49,7 +33,7 @@ export class TrackedReads implements ReadContext {
     return this.snapshot.time;
   }
 
-  get freshAt(): Snapshot['freshAt'] {
+  get freshAt(): Moment {
     return this.snapshot.freshAt;
   }
 
@@ -99,16 +83,6 @@ export class TrackedReads implements ReadContext {
   }
 }
 
-/** The run whose body is executing. Bodies are synchronous, so there is at most one, over all connections. */
-let executing: Draft | undefined;
-
-/** Throws inside a body. That body's transaction fails too, even if it swallows the error or never awaits it. */
-export function requireOutsideBody(
-  why = 'Transactions cannot be nested, because the outer body may run again. Pass its transaction on, or start this one afterwards.',
-): void {
-  if (executing) throw (executing.misuse = new TypeError(why));
-}
-
 /** How a body ended that did not have to wait. */
 export type Ending<T> = { readonly value: T } | { readonly failure: unknown };
 
@@ -140,8 +114,7 @@ export class Draft extends TrackedReads implements Transaction {
 
   /** Returns how the body ended, or nothing if the run has to wait and be repeated. It throws only for a misuse. */
   execute<T>(body: (tx: Transaction) => T): Ending<T> | undefined {
-    // eslint-disable-next-line @typescript-eslint/no-this-alias -- It registers the run, and is no alias for a closure.
-    executing = this;
+    setExecuting(this);
     try {
       const value = body(this);
       this.#requireFinished(value);
@@ -154,7 +127,7 @@ export class Draft extends TrackedReads implements Transaction {
       this.#hasFailed = true;
       return this.#isStopped ? undefined : { failure };
     } finally {
-      executing = undefined;
+      setExecuting(undefined);
       this.#isOver = true;
     }
   }

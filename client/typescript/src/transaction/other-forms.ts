@@ -1,8 +1,14 @@
 import type { Key } from '../kernel/keys.js';
 import type { Denial } from '../wire/to-process.js';
-import type { ShareWriter } from './share-writer.js';
 
 const MAX_OBJECTS = 8;
+
+/** What a run has guarded in one share. */
+interface GuardedShare {
+  readonly base: { readonly id: number };
+  readonly hasFalseGuard: boolean;
+  readonly conditions: ReadonlyMap<Key, (object: Uint8Array) => boolean>;
+}
 
 /**
  * The objects on which a leader has denied a call's guards, though those were true as the program reads them. The next run expects these
@@ -18,7 +24,7 @@ export class OtherForms {
   }
 
   /** Judges a guard that a leader has denied for its bytes, and tells whether it may be true. The body must then run again. */
-  learnFrom({ share, key, found }: Denial, writers: readonly ShareWriter[]): boolean {
+  learnFrom({ share, key, found }: Denial, writers: readonly GuardedShare[]): boolean {
     if (writers.some((writer) => writer.hasFalseGuard)) return false;
     const condition = writers.find(({ base }) => base.id === share)?.conditions.get(key);
     if (!found || !condition) {

@@ -1,5 +1,4 @@
 import { ShareDeletedError, ShareNotOpenError } from '../errors.js';
-import type { ShareReader } from './share-copy.js';
 
 /**
  * The share that a collection or a reference means, among all that have had or will have its name. It also carries the news of the
@@ -17,7 +16,7 @@ export class ShareIdentity {
   ) {}
 
   /** Returns what the function finds by the name, and throws unless that is this share. */
-  find<Reader extends ShareReader>(byName: (name: string, share: ShareIdentity) => Reader): Reader {
+  find<Reader extends { base: { identity: ShareIdentity } }>(byName: (name: string, share: ShareIdentity) => Reader): Reader {
     let reader: Reader;
     try {
       reader = byName(this.name, this);

@@ -2,20 +2,19 @@ import type { Moment } from '../connection/moment.js';
 import { ShareNotOpenError, ShareUnavailableError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { Share } from '../share.js';
-import { requireOutsideBody } from '../transaction/draft.js';
-import type { Edits } from '../transaction/edits.js';
+import { requireOutsideBody } from '../transaction/running-body.js';
 import type { TransactionId } from '../wire/id.js';
-import type { ShareCopy, ShareReader } from './share-copy.js';
+import type { SnapshotPair } from './changes.js';
+import type { ReadContext } from './read-context.js';
+import type { ShareCopy } from './share-copy.js';
 import type { ShareIdentity } from './share-identity.js';
 
-/** What collections are read in: a snapshot, a transaction or a live query. */
-export interface ReadContext {
-  /** The cluster's time of the state that is read. It is no date, and only its order matters. */
-  readonly time: number;
-  /** @internal */
-  reader(share: string, identity?: ShareIdentity): ShareReader;
-  /** @internal Only a transaction has them. */
-  readonly edits?: Edits;
+/** The step from one snapshot to a later one. Ask a collection what changed in it. */
+export interface Changes extends SnapshotPair {
+  readonly before: Snapshot;
+  readonly after: Snapshot;
+  /** The names of the shares that `before` has, if only as unavailable, and that have been deleted since. A watcher is given this. */
+  readonly deletedShares?: readonly string[];
 }
 
 /** All open shares at one moment. It never changes, and reading it needs no server. */

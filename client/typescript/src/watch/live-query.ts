@@ -1,6 +1,7 @@
 import { TrackedReads } from '../transaction/draft.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
-import type { ReadContext, Snapshot } from '../view/snapshot.js';
+import type { Snapshot } from '../view/snapshot.js';
+import type { ReadContext } from '../view/read-context.js';
 
 /** A query's value, or else what it threw on meeting a doubt or an unavailable share. Both pass by themselves. */
 export type QueryResult<T> = { readonly value: T } | { readonly value?: undefined; readonly obstacle: unknown };

@@ -1,0 +1,13 @@
+import type { Edits } from '../transaction/edits.js';
+import type { ShareReader } from './share-copy.js';
+import type { ShareIdentity } from './share-identity.js';
+
+/** What collections are read in: a snapshot, a transaction or a live query. */
+export interface ReadContext {
+  /** The cluster's time of the state that is read. It is no date, and only its order matters. */
+  readonly time: number;
+  /** @internal */
+  reader(share: string, identity?: ShareIdentity): ShareReader;
+  /** @internal Only a transaction has them. */
+  readonly edits?: Edits;
+}
