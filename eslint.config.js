@@ -1,8 +1,8 @@
 import js from '@eslint/js';
 import { defineConfig, globalIgnores } from 'eslint/config';
-import { createNodeResolver, importX } from 'eslint-plugin-import-x';
 import globals from 'globals';
 import typescript from 'typescript-eslint';
+import { noCircles } from './client/typescript/lint/no-circles.mjs';
 
 export default defineConfig(
   globalIgnores(['**/dist', '**/target']),
@@ -10,14 +10,9 @@ export default defineConfig(
   typescript.configs.recommended,
   {
     files: ['client/typescript/src/**'],
-    plugins: { 'import-x': importX },
-    settings: {
-      'import-x/extensions': ['.ts'],
-      'import-x/resolver-next': [createNodeResolver({ extensionAlias: { '.js': ['.ts'] } })],
-    },
+    plugins: { hawser: { rules: { 'no-circles': noCircles } } },
     rules: {
-      // In a circle, whether a class exists yet depends on which module is loaded first. Imports of types load nothing.
-      'import-x/no-cycle': ['error', { ignoreExternal: true }],
+      'hawser/no-circles': 'error',
       '@typescript-eslint/no-import-type-side-effects': 'error',
     },
   },

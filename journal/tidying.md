@@ -55,7 +55,7 @@ A part moved out only if it took its state or a set of rules with it. After each
 
 `Call` still has about 700 lines in each client, and `Connection` over 500. Each is one state machine, whose pieces would all assign the same fields. The longest files, the directory's `Command` and `ToGroup`, are lists of records.
 
-The TypeScript client had one circle of imports that load code, through eight modules. ESLint's `import-x/no-cycle` now refuses such a one, and was seen to fail when one was planted. Circles of types alone remain. One of them is in the API itself: a snapshot gives shares, whose collections take a pair of snapshots.
+The TypeScript client had one circle of imports that load code, through eight modules. ESLint's `import-x/no-cycle` then refused such a one, and was seen to fail when one was planted. Circles of types alone remain. One of them is in the API itself: a snapshot gives shares, whose collections take a pair of snapshots. Release 0.6.0 ended the four circles that were left among imports of types, and `lint/no-circles.mjs`, which counts those too, took that rule's place.
 
 ## Invariants
 

@@ -58,7 +58,8 @@ export type {
 } from './outcomes.js';
 export type { Range } from './range.js';
 export type { Share } from './share.js';
-export type { LongRunning, TransactionOptions } from './transaction/calls.js';
+export type { TransactionOptions } from './transaction/call-options.js';
+export type { LongRunning } from './transaction/call-options.js';
 export type { Transaction } from './transaction/transaction.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
 export { asNew } from './values/marks.js';

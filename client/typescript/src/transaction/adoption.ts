@@ -1,11 +1,11 @@
 import { RefusedError } from '../errors.js';
 import { refused, type Refused } from '../outcomes.js';
 import type { TransactionId } from '../wire/id.js';
-import type { Calls } from './calls.js';
+import type { CallContext } from './call-context.js';
 import type { Waiter } from './waiter.js';
 
 /** Gets the sole use of an id that another process minted, or says why not. */
-export async function adopt(calls: Calls, id: TransactionId, waiter: Waiter): Promise<Refused | undefined> {
+export async function adopt(calls: CallContext, id: TransactionId, waiter: Waiter): Promise<Refused | undefined> {
   const { connection, requests } = calls;
   const adopter = crypto.getRandomValues(new BigInt64Array(1))[0]! | 1n;
   let reply: object | undefined;

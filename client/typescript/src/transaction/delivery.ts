@@ -8,7 +8,7 @@ import { describeKey } from '../values/collection-keys.js';
 import type { Attempt } from '../wire/attempt.js';
 import { encode } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
-import type { Calls } from './calls.js';
+import type { CallContext } from './call-context.js';
 
 const MAX_ATTEMPT_BYTES = 32 << 20;
 /** A gateway takes 250,000 list items in a packet, and an attempt that is this large travels alone. */
@@ -33,7 +33,7 @@ export class Delivery {
   #lastSentAt: Moment | undefined;
 
   constructor(
-    private readonly calls: Calls,
+    private readonly calls: CallContext,
     private readonly attempts: Attempts,
     readonly attempt: Attempt,
     label = '',

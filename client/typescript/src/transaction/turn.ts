@@ -4,7 +4,7 @@ import { TUNING } from '../tuning.js';
 import type { Attempt, Claim } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
-import type { Calls } from './calls.js';
+import type { CallContext } from './call-context.js';
 import { claimsOf, claimsOn, commute, firstClaimsOf, firstDistinct } from './claims.js';
 import type { Delivery } from './delivery.js';
 
@@ -48,7 +48,7 @@ export class Turn {
   #ticksWaited = 0;
 
   constructor(
-    private readonly calls: Calls,
+    private readonly calls: CallContext,
     private id: TransactionId,
     private readonly label: string,
     /** Leaders pass it over after this, when it could no longer use a turn. */

@@ -16,7 +16,9 @@ export class ShareIdentity {
   ) {}
 
   /** Returns what the function finds by the name, and throws unless that is this share. */
-  find<Reader extends { base: { identity: ShareIdentity } }>(byName: (name: string, share: ShareIdentity) => Reader): Reader {
+  find<Reader extends { base: { identity: ShareIdentity } }>(
+    byName: (name: string, share: ShareIdentity) => Reader,
+  ): Reader {
     let reader: Reader;
     try {
       reader = byName(this.name, this);

@@ -5,7 +5,7 @@ import { get, put } from '../kernel/tree.js';
 import { MAX_I64, MIN_I64 } from '../kernel/writer.js';
 import type { Write } from '../kernel/writes.js';
 import type { Outcome } from '../outcomes.js';
-import type { CallObserver } from '../transaction/calls.js';
+import type { CallObserver } from '../transaction/call-options.js';
 import type { Draft } from '../transaction/draft.js';
 import { ShareWriter } from '../transaction/share-writer.js';
 import { PENDING_MARK, ShareCopy } from '../view/share-copy.js';
