@@ -602,6 +602,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
 | [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
 | [The console's map jumps during a drag](the-map-jumps-during-a-drag.md) | none | broken promise | fixed |
+| [The npm package's types do not compile without `skipLibCheck`](the-npm-types-do-not-compile.md) | none | broken promise | fixed |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
 | [The window for large commits refuses a light load between distant servers](the-window-for-large-commits-refuses-a-light-load.md) | none | broken promise | fixed |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
