@@ -36,6 +36,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [passing-turns](passing-turns.md) | Why would a backlog on neighbouring keys not drain? |
 | [kept-places](kept-places.md) | Who is served when a round of the queue outlasts the deadline? |
 | [never-guessing](never-guessing.md) | How do unknown fields survive without a guess at where a record came from? |
+| [two-rules-for-unknown-fields](two-rules-for-unknown-fields.md) | Why is the delete refused, and how does a leader guard fields that it has no types for? |
+| [changed-records](changed-records.md) | How are a reordered key, a renamed field and an invalid update caught without a schema? |
 | [unknown-fields-in-typescript](unknown-fields-in-typescript.md) | How does a client without types keep fields that it does not know? |
 | [shapes-and-two-rules-in-typescript](shapes-and-two-rules-in-typescript.md) | Why does TypeScript need a shape to write a record, and how does a spread stay the record that was read? |
 | [judging-guards](judging-guards.md) | Who can say whether a guard is true, if the servers know no types? |

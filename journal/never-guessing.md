@@ -1,5 +1,7 @@
 # A program never guesses what a record was built from
 
+The identities and traces that are described here were replaced in 0.6.0: see [Two rules for unknown fields](two-rules-for-unknown-fields.md).
+
 ## The problem
 
 In 0.3.0 a record that the application built was an edit of whatever lay under its key. An old program that swapped two rebuilt containers therefore gave each the other's owner, and one that deleted a container and rebuilt it

@@ -17,8 +17,8 @@ public final class Records {
     }
 
     /**
-     * Declares that a record which the application has built is a copy of no stored one, and returns it. It gets no unknown fields, and
-     * replaces whatever it is put over. This does not cover the records inside it.
+     * Declares that a record which the application has built is a copy of no stored one, and returns it. It can then be stored
+     * although the process has met unknown fields of its type. This does not cover the records inside it.
      */
     public static <T> T asNew(T record) {
         return ObjectMapper.forRecord(record).asNew(record);

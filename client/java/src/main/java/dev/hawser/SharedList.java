@@ -30,8 +30,11 @@ public interface SharedList<V> extends SharedCollection {
     /** Moves an element after the anchor. Does nothing if either is gone. Blind. */
     void moveAfter(Transaction tx, String id, String anchor);
 
-    /** Removes an element. Does nothing if it is gone. Blind. */
+    /** Removes an element, by the rule of {@link SharedMap#delete}. Does nothing if it is gone. Blind. */
     void remove(Transaction tx, String id);
+
+    /** Removes an element, even if it has unknown fields or cannot be read. Does nothing if it is gone. Blind. */
+    void discard(Transaction tx, String id);
 
     /** Returns an element's value, or null if it is gone. Does not read the order. */
     @Nullable

@@ -25,38 +25,35 @@ public interface SharedMap<K, V> extends SharedCollection {
     boolean containsKey(ReadContext context, K key);
 
     /**
-     * Sets the value. Another version of the record may have stored fields that this one lacks, and those are never lost or given to
-     * another record.
+     * Sets the value. If the transaction has read the key, only the fields that differ are sent. Otherwise the write is blind.
      *
-     * <ul>
-     *   <li>A record that was <b>read</b>, from anywhere and at any time, brings its own. So does a copy by {@link Records#with}.
-     *       But one that was read outside this transaction, before the process had met any unknown field of its type, counts as built.
-     *   <li>A record that the application <b>built</b> takes those of the record with its {@link Identity} that the transaction has read,
-     *       replaced or deleted.
-     * </ul>
+     * <p>Another version of the record may have stored fields that this one lacks. A record that was read brings those along, and so does
+     * its copy by {@link Records#with}. The object that was there is removed as {@link #delete} would remove it.
      *
-     * The same holds for each record inside the value. If the transaction has read the key, only the fields that differ are
-     * sent. Otherwise the write is blind, unless the value is of a sealed type or holds a nested record that was built.
-     *
-     * @throws MappingException if a built record may be a copy of one with unknown fields, and no identity settles that
+     * @throws MappingException if the value is or holds a record that the application built, and the process has met an unknown field of
+     *     that type. {@link Records#asNew} says that it is no copy
      */
     void put(Transaction tx, K key, V value);
 
-    /**
-     * Sets the value, which takes nothing from the object that is there. The records in it that the application built count as new. To the
-     * transaction's other writes, the old object counts as deleted. Blind.
-     */
+    /** Sets the value, and {@linkplain #discard discards} the object that is there. The records in it that the application built count as new. Blind. */
     void overwrite(Transaction tx, K key, V value);
 
-    /** Removes the value, if there is one. Blind. */
+    /**
+     * Removes the value, if there is one. Blind. If it has fields that this version of its record lacks, the transaction must store that record
+     * again somewhere, or it throws {@link MappingException} when its body returns.
+     */
     void delete(Transaction tx, K key);
+
+    /** Removes the value, if there is one, even if it has unknown fields or cannot be read. Blind. */
+    void discard(Transaction tx, K key);
 
     /**
      * Sets or computes some fields of a record, as {@link #put} would, and blindly where that is blind. If the object is absent or a guard does not hold when the leader orders the
      * commit, the transaction is aborted as {@link AbortReason#GUARD_FAILED}.
      *
      * @return the fields that the update is returning, to be read after the commit
-     * @throws MappingException if the record has no such field, or a value is of the wrong type
+     * @throws MappingException if the record has no such field, or a value is of the wrong type. The transaction throws it too if the
+     *     record's constructor rejects what its updates make of the local copy
      * @throws ArithmeticException if a computed value overflows
      */
     UpdateResult update(Transaction tx, K key, Update update);

@@ -12,7 +12,10 @@ public interface SharedQueue<V> extends SharedCollection {
     @Nullable
     V peek(ReadContext context);
 
-    /** Removes and returns the value at the head, or returns null if there is none. Consumers take turns. */
+    /**
+     * Removes and returns the value at the head, or returns null if there is none. Consumers take turns. A value with unknown fields is
+     * removed by the rule of {@link SharedMap#delete}. To drop those, {@link #peek} and then {@link #discard}.
+     */
     @Nullable
     V poll(Transaction tx);
 
@@ -23,8 +26,7 @@ public interface SharedQueue<V> extends SharedCollection {
     }
 
     /**
-     * Removes the value at the head without decoding it. This gets past one for which {@link #poll} throws {@link
-     * MappingException}.
+     * Removes the value at the head, even if it has unknown fields or cannot be read.
      *
      * @return false if the queue is empty
      */

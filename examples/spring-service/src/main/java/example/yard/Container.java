@@ -1,5 +1,3 @@
 package example.yard;
 
-import dev.hawser.Identity;
-
-public record Container(@Identity String number, int weightKg) {}
+public record Container(String number, int weightKg) {}

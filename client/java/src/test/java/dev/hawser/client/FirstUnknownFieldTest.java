@@ -41,13 +41,30 @@ class FirstUnknownFieldTest extends ClientStory {
     }
 
     @Test
-    void soDoesAPutThatMeetsTheFieldOnlyByReplacingIt() {
+    void soDoesAPutWhoseRunMeetsTheFieldOnlyByDiscardingIt() {
         record Old(String number) {}
         SharedMap<String, Old> old = boxes(Old.class);
 
-        run(tx -> old.put(tx, "b", old.require(tx, "a")));
+        run(tx -> {
+            Old first = old.require(tx, "a");
+            old.discard(tx, "b");
+            old.put(tx, "b", first);
+        });
 
         assertStored(new Box("A", null), new Box("A", null));
+    }
+
+    @Test
+    void aBuiltRecordIsRefusedEvenIfItWasStoredBeforeTheRunMetTheField() {
+        record Old(String number) {}
+        SharedMap<String, Old> old = boxes(Old.class);
+
+        assertThatThrownBy(() -> done(client.runAsync(tx -> {
+                    old.put(tx, "c", new Old("B"));
+                    old.discard(tx, "b");
+                })))
+                .hasCauseInstanceOf(MappingException.class);
+        assertStored(new Box("A", null), new Box("B", "Harborline"));
     }
 
     @Test
@@ -55,13 +72,18 @@ class FirstUnknownFieldTest extends ClientStory {
         record Old(String number) {}
         SharedMap<String, Old> old = boxes(Old.class);
         Old kept = old.require(client.snapshot(), "a");
+        var unused = old.require(client.snapshot(), "b");
 
-        assertThatThrownBy(() -> run(tx -> old.put(tx, "b", kept))).hasCauseInstanceOf(MappingException.class);
+        assertThatThrownBy(() -> done(client.runAsync(tx -> old.put(tx, "c", kept))))
+                .hasCauseInstanceOf(MappingException.class);
         assertStored(new Box("A", null), new Box("B", "Harborline"));
 
         Old again = old.require(client.snapshot(), "a");
-        run(tx -> old.put(tx, "b", again));
-        assertStored(new Box("A", null), new Box("A", null));
+        run(tx -> {
+            assertThat(old.containsKey(tx, "c")).isFalse();
+            old.put(tx, "c", again);
+        });
+        assertStored(new Box("A", null), new Box("B", "Harborline"), new Box("A", null));
     }
 
     private <T> SharedMap<String, T> boxes(Class<T> type) {

@@ -1,7 +1,7 @@
 package dev.hawser.kotlin
 
+import dev.hawser.Added
 import dev.hawser.DroppedFields
-import dev.hawser.Identity
 import dev.hawser.MappingException
 import dev.hawser.Records
 import dev.hawser.StoredAs
@@ -26,7 +26,7 @@ data class Box(val number: String, val owner: String = "Harborline", val note: S
 
 private data class OldBox(val number: String)
 
-private data class KnownBox(@Identity val number: String, val note: String?)
+private data class KnownBox(val number: String, val note: String?)
 
 @DroppedFields("owner", "note") private data class LaterBox(val number: String)
 
@@ -67,7 +67,7 @@ class KotlinTest {
         val boxes = share.map("boxes", Box::class.java)
         hawser.run { tx -> boxes.put(tx, "A-1", Box("MSKU1")) }
         hawser.run { tx -> boxes.put(tx, "A-1", boxes.require(tx, "A-1").copy(note = null)) }
-        hawser.run { tx -> share.map("boxes", OldBox::class.java).put(tx, "A-2", OldBox("MSKU2")) }
+        hawser.run { tx -> share.map("boxes", OldBox::class.java).overwrite(tx, "A-2", OldBox("MSKU2")) }
 
         assertThat(boxes.values(hawser.snapshot())).containsExactly(Box("MSKU1", note = null), Box("MSKU2"))
     }
@@ -82,13 +82,13 @@ class KotlinTest {
     }
 
     @Test
-    fun `a copy keeps unknown fields by its identity, and is refused without one`() {
+    fun `a copy counts as built, and one by Records keeps unknown fields`() {
         val newer = share.map("copies", Box::class.java)
         val (known, older) = share.map("copies", KnownBox::class.java) to share.map("copies", OldBox::class.java)
         hawser.run { tx -> newer.put(tx, "a", Box("MSKU1", "Acme")) }
 
-        assertThatThrownBy { hawser.run { tx -> older.put(tx, "b", older.require(tx, "a").copy()) } }.hasMessageContaining("@Identity")
-        hawser.run { tx -> known.put(tx, "b", known.require(tx, "a").copy(note = "dented")) }
+        assertThatThrownBy { hawser.run { tx -> older.put(tx, "b", older.require(tx, "a").copy()) } }.hasMessageContaining("Records.with")
+        hawser.run { tx -> known.put(tx, "b", Records.with(known.require(tx, "a"), "note", "dented")) }
         hawser.run { tx -> share.map("copies", LaterBox::class.java).put(tx, "a", LaterBox("MSKU2")) }
 
         assertThat(newer.values(hawser.snapshot())).containsExactly(Box("MSKU2"), Box("MSKU1", "Acme", "dented"))
@@ -125,8 +125,23 @@ class KotlinTest {
         hawser.run { tx -> share.map("weights", Int::class.java, Gross::class.java).put(tx, 1, Gross(500)) }
         assertThat(weights.entries(hawser.snapshot())).isEqualTo(mapOf(1 to Weighed(500, 50)))
 
-        hawser.run { tx -> weights.update(tx, 1, Update.set("kg", -1)) }
+        assertThatThrownBy { hawser.run { tx -> weights.update(tx, 1, Update.set("kg", -1)) } }.hasMessageContaining("a weight is negative")
+        hawser.run { tx -> share.map("weights", Int::class.java, Gross::class.java).put(tx, 1, Gross(-1)) }
         assertThatThrownBy { weights.get(hawser.snapshot(), 1) }.hasMessageContainingAll("weights/1", "a weight is negative")
+    }
+
+    @Test
+    fun `an added property is stored only once it leaves its default`() {
+        data class First(val kg: Int)
+        data class Second(val kg: Int, @Added val tare: Int = kg / 10, @Added val note: String? = null)
+        val (older, newer) = share.map("added", First::class.java) to share.map("added", Second::class.java)
+
+        hawser.run { tx -> newer.put(tx, "a", Second(500)) }
+        hawser.run { tx -> older.put(tx, "a", older.require(tx, "a").copy(kg = 600)) }
+        hawser.run { tx -> newer.put(tx, "b", Second(500, tare = 0)) }
+
+        assertThat(newer.values(hawser.snapshot())).containsExactly(Second(600, 60), Second(500, 0))
+        assertThatThrownBy { hawser.run { tx -> older.delete(tx, "b") } }.hasMessageContaining("[tare]")
     }
 
     @Test

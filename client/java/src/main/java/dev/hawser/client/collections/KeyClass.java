@@ -4,6 +4,7 @@ import dev.hawser.MappingException;
 import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
+import dev.hawser.client.raw.KeyNames;
 import dev.hawser.client.raw.KeyTypeCheck;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -57,11 +59,17 @@ final class KeyClass<K> {
     private final List<Part> kinds;
     private final boolean hasTime;
 
+    /** The names of its parts, or none if their types alone show their order. */
+    private final List<String> partNames;
+
     private KeyClass(Class<K> type) {
         this.type = type;
         splitter = splitterOf(type, List.of());
         kinds = splitter.scalars().map(Scalar::kind).toList();
         hasTime = kinds.stream().anyMatch(Part::hasSpellings);
+        boolean hasLikeParts =
+                kinds.stream().map(kind -> kind.stored).distinct().count() < kinds.size();
+        partNames = hasLikeParts ? splitter.namesUnder("").toList() : List.of();
     }
 
     @SuppressWarnings("unchecked")
@@ -84,7 +92,11 @@ final class KeyClass<K> {
 
     /** The check builds no key, since a constant that this version lacks, or a value or spelling that it rejects, is no sign of another type. */
     KeyTypeCheck checkFor(CollectionKey collection) {
-        return new KeyTypeCheck(collection, hasOwnForm() ? formIn(collection) : null, type);
+        return new KeyTypeCheck(
+                collection,
+                hasOwnForm() ? formIn(collection) : null,
+                type,
+                partNames.isEmpty() ? null : new KeyNames(collection, formIn(collection), type, partNames));
     }
 
     /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */
@@ -175,6 +187,11 @@ final class KeyClass<K> {
         Object join(Iterator<?> parts);
 
         Stream<Scalar> scalars();
+
+        /** Returns a name for each part, such as {@code slot.row}. */
+        default Stream<String> namesUnder(String path) {
+            return Stream.of(path);
+        }
     }
 
     private record Scalar(Part kind, Function<Object, Object> toPart, Function<Object, Object> fromPart)
@@ -210,6 +227,14 @@ final class KeyClass<K> {
         @Override
         public Stream<Scalar> scalars() {
             return components.stream().flatMap(Splitter::scalars);
+        }
+
+        @Override
+        public Stream<String> namesUnder(String path) {
+            return IntStream.range(0, components.size()).boxed().flatMap(i -> {
+                String name = shape.properties().get(i).storedAs();
+                return components.get(i).namesUnder(path.isEmpty() ? name : path + "." + name);
+            });
         }
 
         @Override

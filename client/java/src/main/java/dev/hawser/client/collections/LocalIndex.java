@@ -20,8 +20,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * An index that describes one version of its share at a time, and moves to whichever version it is asked about by the
@@ -29,15 +27,15 @@ import org.slf4j.LoggerFactory;
  * snapshot, however old, or with a transaction's own writes. It pins the last version that it was asked about.
  */
 final class LocalIndex<A, K, V> implements Index<A, K, V> {
-    private static final Logger LOG = LoggerFactory.getLogger(LocalIndex.class);
-
     private final StoredMap<K, V> map;
     private final Function<? super V, ? extends @Nullable A> attributeOf;
+    private final boolean skipsUnreadable;
     private final Map<Object, Set<Key>> keysByAttribute = new HashMap<>();
     private final Map<Key, MappingException> leftOut = new TreeMap<>();
     private Pages indexed = Pages.EMPTY;
 
-    LocalIndex(StoredMap<K, V> map, Function<? super V, ? extends @Nullable A> attributeOf) {
+    LocalIndex(StoredMap<K, V> map, Function<? super V, ? extends @Nullable A> attributeOf, boolean skipsUnreadable) {
+        this.skipsUnreadable = skipsUnreadable;
         this.map = map;
         this.attributeOf = attributeOf;
     }
@@ -47,7 +45,9 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         ShareReader reader = map.reader(context);
         reader.dependOn(map.keys.range());
         Map<K, V> entries = new LinkedHashMap<>();
-        for (Key stored : lookUp(reader.pages(), attribute, Integer.MAX_VALUE)) {
+        Found found = lookUp(reader.pages(), attribute, Integer.MAX_VALUE);
+        requireNone(found.unreadable());
+        for (Key stored : found.keys()) {
             K key = map.keyAt(stored);
             entries.put(key, map.require(context, key));
         }
@@ -59,12 +59,13 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         ShareReader reader = map.reader(context);
         reader.base().requireOpen(map.keys.range());
         reader.load(Selection.of(map.keys.range()));
-        List<Key> found = lookUp(reader.pages(), attribute, 1);
-        if (found.isEmpty()) {
+        Found found = lookUp(reader.pages(), attribute, 1);
+        if (found.keys().isEmpty()) {
             reader.dependOn(map.keys.range());
+            requireNone(found.unreadable());
             return null;
         }
-        K key = map.keyAt(found.get(0));
+        K key = map.keyAt(found.keys().get(0));
         return Map.entry(key, map.require(context, key));
     }
 
@@ -78,13 +79,29 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         return ReadOnly.map(failures);
     }
 
-    private synchronized List<Key> lookUp(Pages version, A attribute, int limit) {
+    @Override
+    public Index<A, K, V> skippingUnreadable() {
+        return skipsUnreadable ? this : new LocalIndex<>(map, attributeOf, true);
+    }
+
+    private void requireNone(@Nullable MappingException unreadable) {
+        if (unreadable != null && !skipsUnreadable) {
+            throw new MappingException(
+                    "The index of " + map + " cannot tell whether it has found every match. " + unreadable.getMessage()
+                            + " Repair that entry, or use skippingUnreadable.",
+                    unreadable);
+        }
+    }
+
+    private synchronized Found lookUp(Pages version, A attribute, int limit) {
         if (version != indexed) {
             moveTo(version);
         }
-        return keysByAttribute.getOrDefault(comparable(attribute), Set.of()).stream()
-                .limit(limit)
-                .toList();
+        return new Found(
+                keysByAttribute.getOrDefault(comparable(attribute), Set.of()).stream()
+                        .limit(limit)
+                        .toList(),
+                leftOut.isEmpty() ? null : leftOut.values().iterator().next());
     }
 
     /** Calls the application's code before changing anything, so that an error leaves the index whole. */
@@ -94,7 +111,6 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
                 version,
                 map.keys.range(),
                 key -> moves.add(new Move(key, at(indexed, key).attribute(), at(version, key))));
-        boolean wasWhole = leftOut.isEmpty();
         for (Move move : moves) {
             Set<Key> old = keysByAttribute.get(move.from());
             if (old != null && old.remove(move.key()) && old.isEmpty()) {
@@ -110,12 +126,6 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             }
         }
         indexed = version;
-        if (wasWhole && !leftOut.isEmpty()) {
-            LOG.warn(
-                    "An index of {} leaves out what it cannot read. {}",
-                    map,
-                    leftOut.values().iterator().next().getMessage());
-        }
     }
 
     private Reading at(Pages version, Key key) {
@@ -139,6 +149,9 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     /** An entry's attribute, or why it could not be found. An absent entry has neither. */
     private record Reading(
             @Nullable Object attribute, @Nullable MappingException failure) {}
+
+    /** The keys that match, and why the first entry that might match too cannot be read. */
+    private record Found(List<Key> keys, @Nullable MappingException unreadable) {}
 
     private record Move(Key key, @Nullable Object from, Reading to) {}
 }

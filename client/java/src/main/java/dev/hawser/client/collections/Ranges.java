@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.Range;
+import dev.hawser.client.raw.KeyNames;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
@@ -19,12 +20,12 @@ public final class Ranges {
 
     private Ranges() {}
 
-    /** The notes of leases always come too, so that a lease works on any entry that is open. */
+    /** The notes of leases always come too, so that a lease works on any entry that is open, and so do the names of keys' parts. */
     public static KeyRanges keysOf(List<Range> ranges) {
         if (ranges.isEmpty() || ranges.size() > MAX_RANGES) {
             throw new IllegalArgumentException("Name 1 to " + MAX_RANGES + " ranges, not " + ranges.size() + ".");
         }
-        List<KeyRange> keys = new ArrayList<>(List.of(LeaseNote.KEYS));
+        List<KeyRange> keys = new ArrayList<>(List.of(LeaseNote.KEYS, KeyNames.KEYS));
         for (Range range : ranges) {
             List<Key> bounds = boundsOf(range);
             for (int i = 0; i < bounds.size(); i += 2) {

@@ -66,6 +66,12 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     }
 
     @Override
+    public void discard(Transaction tx, String id) {
+        mapper.discard(writer(tx), keys.keyOf(id));
+        writer(tx).write(new Write.Unplace(keys.prefix(), element(id)));
+    }
+
+    @Override
     public @Nullable V get(ReadContext context, String id) {
         return mapper.get(reader(context), keys.keyOf(id));
     }

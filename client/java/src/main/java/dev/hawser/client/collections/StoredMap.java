@@ -59,17 +59,22 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public void put(Transaction tx, K key, V value) {
-        mapper.put(writer(tx), locate(tx, key), value);
+        mapper.put(adder(tx), locate(tx, key), value);
     }
 
     @Override
     public void overwrite(Transaction tx, K key, V value) {
-        mapper.overwrite(writer(tx), locate(tx, key), value);
+        mapper.overwrite(adder(tx), locate(tx, key), value);
     }
 
     @Override
     public void delete(Transaction tx, K key) {
         mapper.delete(writer(tx), locate(tx, key));
+    }
+
+    @Override
+    public void discard(Transaction tx, K key) {
+        mapper.discard(writer(tx), locate(tx, key));
     }
 
     @Override
@@ -90,7 +95,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         }
         other.requireVacant(tx, arrival, "delete");
         writer(tx).write(new Change.Delete(store(key)));
-        other.writer(tx).write(new Change.Put(arrival, object));
+        other.adder(tx).write(new Change.Put(arrival, object));
         return true;
     }
 
@@ -143,7 +148,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public <A> Index<A, K, V> index(Function<? super V, ? extends @Nullable A> attribute) {
-        return new LocalIndex<>(this, attribute);
+        return new LocalIndex<>(this, attribute, false);
     }
 
     @Override

@@ -8,7 +8,6 @@ import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Selection;
-import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKind;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +24,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
 
     @Override
     public void append(Transaction tx, V value) {
-        writer(tx).write(new Write.Append(keys.prefix(), mapper.encode(writer(tx), value)));
+        mapper.append(writer(tx), keys.prefix(), value);
     }
 
     @Override
@@ -49,7 +48,7 @@ public final class StoredQueue<V> extends StoredCollection implements SharedQueu
     public boolean discard(Transaction tx) {
         Map.Entry<Key, byte[]> head = head(tx);
         if (head != null) {
-            mapper.delete(writer(tx), head.getKey());
+            mapper.discard(writer(tx), head.getKey());
         }
         return head != null;
     }

@@ -27,7 +27,7 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
 
     @Override
     public void add(Transaction tx, E element) {
-        writer(tx).write(new Change.Put(locate(tx, element), Fields.NONE));
+        adder(tx).write(new Change.Put(locate(tx, element), Fields.NONE));
     }
 
     @Override

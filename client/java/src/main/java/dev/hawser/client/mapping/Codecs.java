@@ -7,6 +7,7 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.lang.reflect.WildcardType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,37 +32,26 @@ final class Codecs {
     /** The records and sealed types met so far, so that one which holds its own type ends the recursion. */
     private final Map<Class<?>, FieldsCodec> records = new HashMap<>();
 
-    private boolean metIdentity;
-
     private Codecs() {}
 
-    /**
-     * The mapping of a class.
-     *
-     * @param hasIdentities whether some record in it declares an identity
-     */
-    record Tree(Codec root, boolean hasIdentities) {}
-
-    static Tree of(Class<?> type) {
-        var codecs = new Codecs();
-        Codec root = codecs.build(type, "the collection's value");
-        return new Tree(root, codecs.metIdentity);
+    static Codec of(Class<?> type) {
+        return new Codecs().build(type, "the collection's value");
     }
 
-    /** Returns the {@linkplain RecordCodec#family families} of the records that values of these mappings can be or hold. */
-    static Set<Class<?>> familiesIn(List<Codec> roots) {
-        Set<Class<?>> families = new HashSet<>();
+    /** Returns the mappings of all records that values of these mappings can be or hold. */
+    static List<RecordCodec> recordsIn(List<Codec> roots) {
+        List<RecordCodec> records = new ArrayList<>();
         Set<Codec> seen = new HashSet<>();
         for (var open = new ArrayDeque<>(roots); !open.isEmpty(); ) {
             Codec codec = open.pop();
-            if (codec instanceof RecordCodec record) {
-                families.add(record.family());
-            }
             if (seen.add(codec)) {
                 open.addAll(codec.parts());
+                if (codec instanceof RecordCodec record) {
+                    records.add(record);
+                }
             }
         }
-        return families;
+        return records;
     }
 
     private Codec build(Type type, String place) {
@@ -101,7 +91,7 @@ final class Codecs {
         }
         Shape shape = Shape.of(type);
         if (shape != null) {
-            RecordCodec codec = newRecord(shape);
+            RecordCodec codec = new RecordCodec(shape);
             records.put(type, codec);
             codec.mapComponents(this::build);
             return codec;
@@ -120,14 +110,9 @@ final class Codecs {
         if (shape == null) {
             throw unsupported(leaf, "a choice of " + sealed.getSimpleName(), "Make it a record.");
         }
-        RecordCodec codec = newRecord(shape);
+        RecordCodec codec = new RecordCodec(shape);
         codec.mapComponents(this::build);
         return codec;
-    }
-
-    private RecordCodec newRecord(Shape shape) {
-        metIdentity |= shape.properties().stream().anyMatch(Shape.Property::isIdentity);
-        return new RecordCodec(shape);
     }
 
     private static Stream<Class<?>> leavesOf(Class<?> type) {

@@ -92,7 +92,13 @@ record Component(Shape.Property property, String field, byte[] storedName, int p
     /** Returns whether every object that this version writes has the field. */
     boolean isAlwaysStored() {
         return !property.nullable()
+                && !property.isAdded()
                 && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
+    }
+
+    /** Returns whether a missing one would pass for zero, false or empty, though this version never leaves it out. */
+    boolean isMadeUpIfMissing() {
+        return isAlwaysStored() && !property.hasDefault();
     }
 
     /** Throws if the field, which has no value, must have one. */

@@ -54,6 +54,15 @@ final class ComputedUpdate {
         }
     }
 
+    /** Returns what a leader would make of an object before it sets any value, or the object itself if it would refuse. */
+    byte[] tryOn(byte[] object) {
+        try {
+            return Fields.merge(object, program.run(object).patch());
+        } catch (ComputeException refused) {
+            return object;
+        }
+    }
+
     /** Writes it, with the patch of the values that it merely sets, and with its guard on equal values if it has one. */
     void write(byte[] patch, @Nullable UpdateGuard guard) {
         if (!suitsLeader()) {
@@ -177,7 +186,7 @@ final class ComputedUpdate {
         try {
             whole = decoder.apply(updated);
         } catch (MappingException unreadable) {
-            // An update may store what the constructor rejects, and there is then no read to agree with.
+            // A repair may take several updates, and until the last there is no read to agree with.
             return computed;
         }
         byte[] values = computed;

@@ -5,22 +5,22 @@ import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Says what one value is being encoded for, which decides what happens to its stand-ins and to the records that the application built. */
 final class Encoding {
     /** Is null if the bytes will not be stored. */
-    private final @Nullable Originals run;
+    private final @Nullable RunRecords run;
 
-    private final boolean takesBuiltAsNew;
+    private boolean takesBuiltAsNew;
     private int builtRecords;
-    private @Nullable BiConsumer<RecordCodec, Object> onBuilt;
+    private boolean hasCopiedHiddenParts;
 
     /** The nested records that are being encoded, from the outermost. */
     private @Nullable Deque<Object> open;
 
-    private Encoding(@Nullable Originals run, boolean takesBuiltAsNew) {
+    private Encoding(@Nullable RunRecords run, boolean takesBuiltAsNew) {
         this.run = run;
         this.takesBuiltAsNew = takesBuiltAsNew;
     }
@@ -29,18 +29,11 @@ final class Encoding {
         return new Encoding(null, true);
     }
 
-    /** Returns an encoding that stores nothing, and reports each record that was built. */
-    static Encoding toFindBuilt(BiConsumer<RecordCodec, Object> onBuilt) {
-        Encoding encoding = toCompare();
-        encoding.onBuilt = onBuilt;
-        return encoding;
-    }
-
-    static Encoding toPut(Originals run) {
+    static Encoding toPut(RunRecords run) {
         return new Encoding(run, false);
     }
 
-    static Encoding toOverwrite(Originals run) {
+    static Encoding toOverwrite(RunRecords run) {
         return new Encoding(run, true);
     }
 
@@ -70,25 +63,43 @@ final class Encoding {
         return builtRecords;
     }
 
-    /** Returns the stored fields whose hidden parts a built record takes, or null if it is new. */
-    @Nullable
-    Slice sourceOf(RecordCodec type, Object built) {
+    /** Throws if the process has met unknown fields in the record's family, since the record may then be a copy that lacks some. */
+    void noteBuilt(RecordCodec type, ReadRecords family) {
         builtRecords++;
-        if (onBuilt != null) {
-            onBuilt.accept(type, built);
+        if (run == null || takesBuiltAsNew) {
+            return;
         }
-        return run == null || takesBuiltAsNew ? null : run.sourceOf(type, built);
+        run.noteBuilt(family);
+        String unknown = family.outdatedBy();
+        if (unknown != null) {
+            throw new MappingException(
+                    ("This %s was built, and may be a copy that lacks something, since this process has met %s."
+                                    + " To change a record, read it and put its Records.with copy, or use update or moveTo. For a new record,"
+                                    + " use Records.asNew or overwrite. If you have removed a field, name it in @DroppedFields.")
+                            .formatted(type.name(), unknown));
+        }
     }
 
-    /**
-     * Returns the encoding for a field of a record that was read, given what that field held. The record's constructor may have rebuilt
-     * the records in it, so those are never taken as new.
-     */
-    Encoding inside(Codec field, Slice stored) {
-        if (run == null) {
-            return this;
+    /** Notes that a record which was read with hidden parts has been encoded with them. */
+    void noteCopy(Slice copy, Slice original) {
+        hasCopiedHiddenParts = true;
+        if (run != null) {
+            run.noteCopy(copy, original);
         }
-        run.noteCarried(field, stored);
-        return takesBuiltAsNew ? toPut(run) : this;
+    }
+
+    boolean hasCopiedHiddenParts() {
+        return hasCopiedHiddenParts;
+    }
+
+    /** Encodes a field of a record that was read. The record's constructor may have rebuilt the records in it, so those are never taken as new. */
+    byte[] inside(Supplier<byte[]> field) {
+        boolean before = takesBuiltAsNew;
+        takesBuiltAsNew = false;
+        try {
+            return field.get();
+        } finally {
+            takesBuiltAsNew = before;
+        }
     }
 }

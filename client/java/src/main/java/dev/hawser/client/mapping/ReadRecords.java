@@ -40,6 +40,9 @@ final class ReadRecords {
         }
     };
 
+    /** The first record of the family in which the process has met what a copy would lose, in words. */
+    private volatile @Nullable String outdatedBy;
+
     private volatile boolean remembersAny;
     private volatile boolean remembersAll;
 
@@ -77,7 +80,7 @@ final class ReadRecords {
         return BY_CLASS.get(type);
     }
 
-    /** Returns in how many families the process has met hidden parts. */
+    /** Returns a number that rises when the process first meets hidden parts in a family, and when a family becomes outdated. */
     static int hidingFamilies() {
         return HIDING_FAMILIES.get();
     }
@@ -93,6 +96,20 @@ final class ReadRecords {
                 isCounted = true;
             }
         }
+    }
+
+    /** From now on, no built record of the family is stored unless it is declared new. A run that has stored one runs again. */
+    synchronized void onOutdated(String by) {
+        if (outdatedBy == null) {
+            onHiddenParts();
+            outdatedBy = by;
+            HIDING_FAMILIES.incrementAndGet();
+        }
+    }
+
+    @Nullable
+    String outdatedBy() {
+        return outdatedBy;
     }
 
     boolean hasMetHiddenParts() {

@@ -2,6 +2,7 @@ package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.lang.invoke.MethodHandle;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * record, the name too, so it is written back as it came.
  */
 final class SealedCodec implements FieldsCodec {
-    private static final String TYPE_FIELD = "$type";
+    private static final String TYPE_FIELD = KnownFields.TYPE_FIELD;
     private static final byte[] STORED_TYPE_FIELD = TYPE_FIELD.getBytes(StandardCharsets.UTF_8);
     static final String STAND_IN = "Unknown";
 
@@ -87,7 +88,7 @@ final class SealedCodec implements FieldsCodec {
     @Override
     public boolean hidesInFields(Slice fields) {
         RecordCodec record = recordIn(fields);
-        return record != null && record.hidesInFields(fields);
+        return record == null || record.hidesInFields(fields);
     }
 
     /** Returns an encoded record as a sealed type stores it. */

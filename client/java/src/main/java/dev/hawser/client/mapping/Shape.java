@@ -1,6 +1,6 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.Identity;
+import dev.hawser.Added;
 import dev.hawser.MappingException;
 import dev.hawser.Required;
 import dev.hawser.StoredAs;
@@ -42,15 +42,15 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
             boolean hasDefault,
             List<Annotation> annotations,
             boolean isMutable) {
-        boolean isIdentity() {
-            return annotations.stream().anyMatch(Identity.class::isInstance);
+        boolean isAdded() {
+            return !annotations.isEmpty() && annotations.stream().anyMatch(Added.class::isInstance);
         }
 
         boolean isRequired() {
             return !annotations.isEmpty() && annotations.stream().anyMatch(Required.class::isInstance);
         }
 
-        String storedAs() {
+        public String storedAs() {
             return annotations.stream()
                     .filter(StoredAs.class::isInstance)
                     .map(mark -> ((StoredAs) mark).value())

@@ -68,7 +68,7 @@ public record StoredRef<T>(
 
     @Override
     public void set(Transaction tx, T value) {
-        ObjectMapper.of(type).put(writer(tx), storedKey, value);
+        ObjectMapper.of(type).put(keyCheck().toAdd(Raw.writer(tx, target.asRemote())), storedKey, value);
     }
 
     @Override

@@ -39,17 +39,23 @@ final class UntouchedFields {
                     + "1111111113333333 3333333332001111 1133333335532311 3311043355")
             .replace(" ", "");
 
-    private static final ClassValue<Set<String>> BY_CLASS = new ClassValue<>() {
+    private static final Findings NO_PROOF = new Findings(Set.of(), false);
+
+    private static final ClassValue<Findings> BY_CLASS = new ClassValue<>() {
         @Override
-        protected Set<String> computeValue(Class<?> type) {
+        protected Findings computeValue(Class<?> type) {
             try (InputStream file =
                     type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-                return file == null ? Set.of() : new UntouchedFields(file.readAllBytes()).find(type);
+                return file == null || !type.isRecord()
+                        ? NO_PROOF
+                        : new UntouchedFields(file.readAllBytes()).find(type);
             } catch (IOException unreadable) {
-                return Set.of();
+                return NO_PROOF;
             }
         }
     };
+
+    private record Findings(Set<String> untouched, boolean onlyStoresArguments) {}
 
     private final Map<Integer, String> texts = new HashMap<>();
 
@@ -78,10 +84,17 @@ final class UntouchedFields {
             return false;
         }
         // Kotlin stores each argument itself, and only a var can be assigned after that.
-        return Shape.isKotlin(type) ? !property.isMutable() : BY_CLASS.get(type).contains(property.name());
+        return Shape.isKotlin(type)
+                ? !property.isMutable()
+                : BY_CLASS.get(type).untouched().contains(property.name());
     }
 
-    private Set<String> find(Class<?> type) {
+    /** Tells whether the constructor is the one that the compiler writes, which can reject nothing. */
+    static boolean onlyStoresArguments(Class<?> type) {
+        return Converter.of(type) == null && BY_CLASS.get(type).onlyStoresArguments();
+    }
+
+    private Findings find(Class<?> type) {
         RecordComponent[] components = type.getRecordComponents();
         List<Instruction> constructor = codeOf(
                 "<init>",
@@ -102,7 +115,9 @@ final class UntouchedFields {
             }
             variable += component.getType() == long.class || component.getType() == double.class ? 2 : 1;
         }
-        return untouched;
+        // It calls the constructor of Record with two instructions, stores each argument with three, and returns.
+        return new Findings(
+                untouched, untouched.size() == components.length && constructor.size() == 3 * components.length + 3);
     }
 
     private boolean storesArgument(List<Instruction> code, String field, int variable) {

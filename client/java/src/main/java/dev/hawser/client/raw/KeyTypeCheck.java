@@ -21,16 +21,18 @@ public final class KeyTypeCheck {
     private final boolean hasChoiceOfKeys;
     final @Nullable KeyForm form;
     private final Class<?> keyClass;
+    private final @Nullable KeyNames names;
 
     /** A verdict lasts only for the copy that proved it. Threads may race on this, which only repeats the check. */
     private @Nullable Object provedBy;
 
     public KeyTypeCheck(CollectionKey keys) {
-        this(keys, null, Object.class);
+        this(keys, null, Object.class, null);
     }
 
-    /** Takes the form of the program's keys, unless they may be any of their stored type. */
-    public KeyTypeCheck(CollectionKey keys, @Nullable KeyForm form, Class<?> keyClass) {
+    /** Takes the form of the program's keys, unless they may be any of their stored type, and their parts' names if only those show their order. */
+    public KeyTypeCheck(CollectionKey keys, @Nullable KeyForm form, Class<?> keyClass, @Nullable KeyNames names) {
+        this.names = names;
         this.keys = keys;
         this.form = form;
         this.keyClass = keyClass;
@@ -56,6 +58,15 @@ public final class KeyTypeCheck {
         if (!check(writer) && writer.mayLackSampleOf(keys)) {
             var finding = writer.assume(probeOf(keys), found -> !accepts(found.sample()));
             require(writer.base().name(), finding == null ? null : finding.sample());
+        }
+        return writer;
+    }
+
+    /** Does the same for a write that may add an entry. */
+    public ShareWriter toAdd(ShareWriter writer) {
+        toWrite(writer);
+        if (names != null) {
+            names.leaveIfAbsent(writer);
         }
         return writer;
     }
@@ -105,6 +116,9 @@ public final class KeyTypeCheck {
         boolean mayMixTypes = reader instanceof ShareWriter writer && writer.noteUse(this);
         if (reader.base().token.equals(provedBy)) {
             return true;
+        }
+        if (names != null) {
+            names.check(reader);
         }
         if (mayMixTypes) {
             reader.load(Selection.of(probeOf(keys)));

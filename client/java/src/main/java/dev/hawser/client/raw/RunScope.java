@@ -10,6 +10,8 @@ public final class RunScope {
     private @Nullable Object held;
     private List<ReturnedFields> results = List.of();
 
+    boolean hasFalseGuard;
+
     /** Is null unless the run is a transaction's. */
     final @Nullable Supplier<Assumptions> assumptions;
 
@@ -24,6 +26,11 @@ public final class RunScope {
     /** Returns the results of the run's updates that return values, in the order of those. */
     public List<ReturnedFields> results() {
         return results;
+    }
+
+    /** Tells whether it has a guard, in any share, that is false on what it has read. It then cannot commit. */
+    public boolean hasFalseGuard() {
+        return hasFalseGuard;
     }
 
     public ReturnedFields addResult() {

@@ -325,7 +325,7 @@ public final class ShareWriter implements ShareReader {
     }
 
     /** Does what {@link #look} does, but leaves out this run's writes. */
-    public byte @Nullable [] lookInBase(Key key, Predicate<byte[]> matters) {
+    private byte @Nullable [] lookInBase(Key key, Predicate<byte[]> matters) {
         if (isUnfetched(key)) {
             if (run.assumptions != null) {
                 var finding = assume(key, found -> found.object() != null && matters.test(found.object()));
@@ -428,6 +428,7 @@ public final class ShareWriter implements ShareReader {
     public void failGuard(Key key) {
         askAbout(key, object -> false);
         hasFalseGuard = true;
+        run.hasFalseGuard = true;
     }
 
     public boolean hasFalseGuard() {
@@ -542,7 +543,7 @@ public final class ShareWriter implements ShareReader {
     }
 
     /** Does what {@link #peek} does, but leaves out this run's writes. */
-    private byte @Nullable [] inBase(Key key) {
+    public byte @Nullable [] inBase(Key key) {
         for (Found found : lately) {
             if (found != null && found.key.hashCode() == key.hashCode() && found.key.equals(key)) {
                 return found.object;

@@ -172,11 +172,11 @@ class VectorsTest {
     }
 
     private static Map.Entry<String, Example> plain(String name, Object value) {
-        return Map.entry(name, new Example(Codecs.of(value.getClass()).root(), value));
+        return Map.entry(name, new Example(Codecs.of(value.getClass()), value));
     }
 
     private static Map.Entry<String, Example> generic(String name, String component, Object value) {
-        Codec codec = ((RecordCodec) Codecs.of(Generics.class).root())
+        Codec codec = ((RecordCodec) Codecs.of(Generics.class))
                 .components().stream()
                         .filter(candidate -> candidate.name().equals(component))
                         .findAny()

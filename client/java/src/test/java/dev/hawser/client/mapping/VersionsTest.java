@@ -3,7 +3,7 @@ package dev.hawser.client.mapping;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.Identity;
+import dev.hawser.Added;
 import dev.hawser.MappingException;
 import dev.hawser.Records;
 import dev.hawser.Update;
@@ -141,7 +141,7 @@ class VersionsTest {
 
     @Test
     void aGuardHoldsForAFieldWithUnknownPartsAsItWasReadBesideOneThatIsMissing() {
-        record Ranked(OldStop next, int rank) {}
+        record Ranked(OldStop next, @Added int rank) {}
         byte[] object = Objects.requireNonNull(share.peek(KEY));
         Ranked read = Objects.requireNonNull(ObjectMapper.of(Ranked.class).get(share, KEY));
 
@@ -160,6 +160,7 @@ class VersionsTest {
         ObjectMapper<O> older = ObjectMapper.of(oldType);
         ShareWriter objects = shareWith(newer.encode(stored));
         older.put(objects, KEY, edit.apply(Objects.requireNonNull(older.get(objects, KEY))));
+        ObjectMapper.checkWrites(objects.run());
         return newer.decode(Objects.requireNonNull(objects.peek(KEY)));
     }
 
@@ -272,8 +273,11 @@ class VersionsTest {
         OldQuay read = ObjectMapper.of(OldQuay.class)
                 .decode(ObjectMapper.of(Quay.class).encode(source));
 
-        assertThat(edited(target, OldQuay.class, quay -> new OldQuay(1, read.boxes())))
+        assertThat(edited(new Quay(1, Map.of()), OldQuay.class, quay -> new OldQuay(1, read.boxes())))
                 .isEqualTo(source);
+        assertRefused(
+                () -> edited(target, OldQuay.class, quay -> Records.with(quay, "boxes", read.boxes())),
+                "removes the OldStop");
     }
 
     @Test
@@ -325,12 +329,16 @@ class VersionsTest {
     }
 
     @Test
-    void aPutIsBlindUnlessItHoldsANestedRecordThatWasBuilt() {
-        record Bound(OldStop next) {}
+    void aPutIsBlindUnlessItHoldsANestedFloatThatWasBuilt() {
+        record Next(String port) {}
+        record Bound(Next next) {}
         record Past(@Nullable OldStatus status, Set<OldStatus> history) {}
+        record Place(float latitude) {}
+        record Placed(Place place) {}
 
-        assertThat(putReads(Bound.class, new Bound(new OldStop("Hull")))).isTrue();
+        assertThat(putReads(Bound.class, new Bound(new Next("Hull")))).isFalse();
         assertThat(putReads(Past.class, new Past(null, Set.of()))).isFalse();
+        assertThat(putReads(Placed.class, new Placed(new Place(1)))).isTrue();
     }
 
     @Test
@@ -349,10 +357,10 @@ class VersionsTest {
     void aRefusalNamesTheObjectAndItsUnknownFieldsAndRestsOnARead() {
         record Bare(int weight) {}
 
-        assertRefused(
-                () -> ObjectMapper.of(Bare.class).put(share, KEY, new Bare(9)), "yard:container", "owner", "@Identity");
+        ObjectMapper.of(Bare.class).delete(share, KEY);
+
+        assertRefused(() -> ObjectMapper.checkWrites(share.run()), "yard:container", "owner", "discard");
         assertThat(share.hasRead(KEY)).isTrue();
-        assertThat(stored()).isEqualTo(STORED);
     }
 
     @Test
@@ -380,14 +388,14 @@ class VersionsTest {
     @Test
     void aStandInIsStoredOnlyWhereItWasRead() {
         record Leg(String id, Place from, Place to, List<Place> via) {}
-        record OldLeg(@Identity String id, OldPlace from, OldPlace to, List<OldPlace> via) {}
+        record OldLeg(String id, OldPlace from, OldPlace to, List<OldPlace> via) {}
         var stored = new Leg("a", Place.CUSTOMS, Place.RAIL, List.of(Place.RAIL, Place.YARD, Place.CUSTOMS));
         ShareWriter legs = shareWith(ObjectMapper.of(Leg.class).encode(stored));
         ObjectMapper<OldLeg> older = ObjectMapper.of(OldLeg.class);
         OldLeg leg = Objects.requireNonNull(older.get(legs, KEY));
 
         for (OldLeg moved : List.of(
-                new OldLeg("a", leg.to(), leg.from(), List.of()),
+                Records.asNew(new OldLeg("a", leg.to(), leg.from(), List.of())),
                 Records.with(leg, "from", leg.to()),
                 Records.with(leg, "via", leg.via().subList(1, 3)),
                 Records.with(
@@ -419,19 +427,48 @@ class VersionsTest {
     }
 
     @Test
-    void aNestedRecordIsChangedByItsIdentityOrByACopyAndIsRefusedOtherwise() {
-        record Stop(@Identity String port) {}
-        record Tour(Stop next) {}
+    void aNestedRecordIsChangedByACopyAndIsRefusedOtherwise() {
         OldStop next = read().next();
 
         assertRefused(() -> old.update(share, KEY, Update.set("next", new OldStop("Oslo"))), "berth");
-        ObjectMapper.of(Tour.class).update(share, KEY, Update.set("next", new Stop("Oslo")));
         assertThat(stored()).isEqualTo(STORED);
 
         old.update(share, KEY, Update.set("next", Records.with(next, "port", "Bergen")));
+        ObjectMapper.checkWrites(share.run());
         assertThat(stored().next()).isEqualTo(new NewStop("Bergen", 4));
+
         old.update(share, KEY, Update.set("route", List.of(Records.asNew(new OldStop("Hull")), next)));
         assertThat(stored().route()).containsExactly(new NewStop("Hull", 0), new NewStop("Oslo", 4));
+        assertRefused(() -> ObjectMapper.checkWrites(share.run()), "removes the OldStop", "berth");
+    }
+
+    @Test
+    void aRecordIsStillItselfAfterSeveralChangesInOneRun() {
+        OldBox first = read();
+
+        old.put(share, KEY, Records.with(first, "weight", 2));
+        old.update(share, KEY, Update.set("weight", 3));
+        old.put(share, KEY, Records.with(first, "weight", 4));
+        old.put(share, KEY, Records.with(read(), "weight", 5));
+
+        ObjectMapper.checkWrites(share.run());
+        assertThat(stored().owner()).isEqualTo("Harborline");
+        old.delete(share, KEY);
+        assertRefused(() -> ObjectMapper.checkWrites(share.run()), "owner");
+    }
+
+    @Test
+    void aPutThatThrowsExcusesNoRemoval() {
+        record Pair(OldStop first, OldStop second) {}
+        ShareWriter stops = shareWith(ObjectMapper.of(NewStop.class).encode(new NewStop("Oslo", 4)));
+        OldStop read = Objects.requireNonNull(ObjectMapper.of(OldStop.class).get(stops, KEY));
+
+        assertRefused(
+                () -> ObjectMapper.of(Pair.class).put(stops, Key.of("pair"), new Pair(read, new OldStop("Hull"))),
+                "built");
+        ObjectMapper.of(OldStop.class).delete(stops, KEY);
+
+        assertRefused(() -> ObjectMapper.checkWrites(stops.run()), "berth");
     }
 
     @Test
@@ -447,18 +484,6 @@ class VersionsTest {
 
         assertRefused(() -> mapper.put(share, Key.of("other"), read), "berth");
         assertRefused(() -> mapper.overwrite(shareWith(Fields.NONE), KEY, read), "berth");
-    }
-
-    @Test
-    void anIdentityIsComparedAsTheConstructorShowsIt() {
-        record Upper(@Identity String port) {
-            Upper {
-                port = port.toUpperCase(Locale.ROOT);
-            }
-        }
-
-        assertThat(edited(new NewStop("Oslo", 4), Upper.class, read -> new Upper("OSLO")))
-                .isEqualTo(new NewStop("OSLO", 4));
     }
 
     @Test
@@ -499,28 +524,31 @@ class VersionsTest {
 
     @Test
     void aWidenedNumberKeepsItsScaleUntilItIsChanged() {
-        record Known(@Identity String port, int fee) {}
         ShareWriter bills = shareWith(ObjectMapper.of(Bill.class).encode(BILL));
         ObjectMapper.of(OldBill.class).update(bills, KEY, Update.set("fee", 5).andSet("extras", List.of(5)));
 
         assertThat(ObjectMapper.of(Bill.class).get(bills, KEY)).isEqualTo(BILL);
         assertThat(edited(BILL, OldBill.class, bill -> Records.with(bill, "fee", 6)))
                 .isEqualTo(new Bill(1, new BigDecimal(6), BILL.extras(), BILL.last()));
-        assertThat(edited(BILL.last(), Known.class, read -> new Known("Oslo", 5)))
+        assertThat(edited(BILL.last(), OldCharge.class, read -> Records.with(read, "fee", 5)))
                 .isEqualTo(BILL.last());
-        assertRefused(() -> edited(BILL.last(), OldCharge.class, read -> new OldCharge("Hull", 5)), "[fee]");
+        assertRefused(
+                () -> edited(BILL.last(), OldCharge.class, read -> new OldCharge("Hull", 5)), "a stored null in fee ");
         assertRefused(() -> edited(BILL, OldBill.class, bill -> Records.with(bill, "extras", List.of(6, 5))), "scale");
     }
 
     @Test
     void soDoesANumberThatIsReadRoundedKeepItsDigits() {
         record Exact(String id, double tilt, double far, long serial) {}
-        record Rough(@Identity String id, float tilt, float far, double serial) {}
+        record Rough(String id, float tilt, float far, double serial) {}
         var stored = new Exact("a", 0.1, 1e300, Long.MAX_VALUE - 1);
 
         assertThat(edited(stored, Rough.class, read -> read)).isEqualTo(stored);
-        assertThat(edited(stored, Rough.class, read -> new Rough("a", 0.5f, read.far(), read.serial())))
+        assertThat(edited(stored, Rough.class, read -> Records.with(read, "tilt", 0.5f)))
                 .isEqualTo(new Exact("a", 0.5, 1e300, Long.MAX_VALUE - 1));
+        assertRefused(
+                () -> edited(stored, Rough.class, read -> new Rough("a", 0.5f, read.far(), read.serial())),
+                "use double");
     }
 
     /** To a version that gives a missing field a default, a null is another value. */
@@ -548,7 +576,7 @@ class VersionsTest {
         ObjectMapper.of(Holder.class)
                 .update(guarded, KEY, Update.set("box", read).onlyIf("box", new Noted(null, 0, 1)));
 
-        assertRefused(() -> mapper.put(shareWith(object), KEY, new Noted(null, 0, 2)), "[note, rank]");
+        assertRefused(() -> mapper.put(shareWith(object), KEY, new Noted(null, 0, 2)), "a stored null in note, rank");
         for (ShareWriter edited : List.of(copied, updated)) {
             assertThat(edited.peek(KEY)).isEqualTo(Fields.merge(nulls, Fields.of("weight", Values.ofLong(2))));
         }

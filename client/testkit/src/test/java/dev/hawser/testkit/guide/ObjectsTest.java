@@ -2,9 +2,9 @@ package dev.hawser.testkit.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Added;
 import dev.hawser.Converters;
 import dev.hawser.Hawser;
-import dev.hawser.Identity;
 import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
@@ -92,9 +92,9 @@ class ObjectsTest {
 
     @Test
     void ownersStayWithTheirBoxes() throws Exception {
-        record OldBox(@Identity String number, int weightKg) {}
+        record OldBox(String number, int weightKg) {}
 
-        record NewBox(@Identity String number, int weightKg, String owner) {
+        record NewBox(String number, int weightKg, @Added String owner) {
             NewBox {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
             }
@@ -115,23 +115,25 @@ class ObjectsTest {
             slots.put(tx, "A-2", first);
         });
 
-        // Two ways to change a field. Neither needs an identity.
+        // Two ways to change a field.
         hawser.run(tx -> slots.update(tx, "A-1", Update.set("weightKg", 9_000)));
         hawser.run(tx -> slots.put(tx, "A-1", Records.with(slots.require(tx, "A-1"), "weightKg", 8_500)));
 
-        // A move with a change. This box was built, and its identity says whose owner it gets.
+        // A move with a change.
         hawser.run(tx -> {
             OldBox box = slots.require(tx, "A-1");
             slots.delete(tx, "A-1");
-            slots.put(tx, "B-7", new OldBox(box.number(), 8_000));
+            slots.put(tx, "B-7", Records.with(box, "weightKg", 8_000));
         });
 
-        // Another box altogether, which does not get the owner of the one that was there.
-        hawser.run(tx -> slots.put(tx, "A-2", new OldBox("TGHU3", 4_000)));
+        // A new box in an empty slot, and one that replaces another, whose owner is dropped.
+        hawser.run(tx -> slots.put(tx, "A-1", Records.asNew(new OldBox("TGHU3", 4_000))));
+        hawser.run(tx -> slots.overwrite(tx, "A-2", new OldBox("TGHU4", 4_000)));
 
         assertThat(newer.entries(hawser.snapshot()))
                 .containsExactly(
-                        Map.entry("A-2", new NewBox("TGHU3", 4_000, "Harborline")),
+                        Map.entry("A-1", new NewBox("TGHU3", 4_000, "Harborline")),
+Map.entry("A-2", new NewBox("TGHU4", 4_000, "Harborline")),
                         Map.entry("B-7", new NewBox("MSKU2", 8_000, "Bolt")));
     }
 }

@@ -1,12 +1,15 @@
 package dev.hawser.testkit.guide;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.MappingException;
+import dev.hawser.Records;
+import dev.hawser.Added;
 import dev.hawser.ConnectionState;
 import dev.hawser.EntryChange;
 import dev.hawser.Expression;
 import dev.hawser.Hawser;
-import dev.hawser.Identity;
 import dev.hawser.InDoubtException;
 import dev.hawser.Index;
 import dev.hawser.Outcome;
@@ -279,7 +282,7 @@ class SamplesTest {
 
     @Test
     void changingARecord() throws Exception {
-        record ContainerV2(@Identity String number, Status status, int weightKg, List<String> seals, String owner) {
+        record ContainerV2(String number, Status status, int weightKg, @Added List<String> seals, @Added String owner) {
             ContainerV2 {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
             }
@@ -288,8 +291,17 @@ class SamplesTest {
 
         assertThat(newYard.get(hawser.snapshot(), "A-12"))
                 .isEqualTo(new ContainerV2("MSKU1", Status.IN_YARD, 21_000, List.of(), "Harborline"));
-        hawser.run(tx -> newYard.update(tx, "A-12", Update.set("owner", "Acme")));
+
+        // The first step: the new release stores nothing that the old one does not know.
+        hawser.run(tx -> newYard.put(tx, "A-12", newYard.require(tx, "A-12")));
         hawser.run(tx -> yard.put(tx, "A-12", new Container("MSKU1", Status.LOADED, 21_000)));
+
+        // The second. The old release has a class of its own here, since this process would refuse to build any more of it.
+        record Forgotten(String number, Status status, int weightKg) {}
+        SharedMap<String, Forgotten> oldYard = share.map("slots", Forgotten.class);
+        hawser.run(tx -> newYard.update(tx, "A-12", Update.set("owner", "Acme")));
+        hawser.run(tx -> oldYard.put(tx, "A-12", Records.with(oldYard.require(tx, "A-12"), "weightKg", 9)));
+        assertThatThrownBy(() -> hawser.run(tx -> oldYard.delete(tx, "A-12"))).isInstanceOf(MappingException.class);
         assertThat(newYard.require(hawser.snapshot(), "A-12").owner()).isEqualTo("Acme");
     }
 

@@ -1,9 +1,11 @@
 package dev.hawser.testkit.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hawser.Records;
 import dev.hawser.Hawser;
-import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import dev.hawser.Range;
 import dev.hawser.Share;
@@ -27,13 +29,13 @@ import org.junit.jupiter.api.Test;
 /** An older program's writes mean the same in an open share, in a range and in a share that is not open, and lose nothing of a newer one's. */
 class EveryPathTest extends TwoProcesses {
     record Newer(
-            @Identity String number,
+            String number,
             BigDecimal fee,
             double latitude,
             List<Double> readings,
             @Nullable String owner) {}
 
-    record Older(@Identity String number, int fee, float latitude, List<Float> readings) {}
+    record Older(String number, int fee, float latitude, List<Float> readings) {}
 
     record Ship(String name, int bays) {}
 
@@ -56,6 +58,13 @@ class EveryPathTest extends TwoProcesses {
             map().put(tx, key, built(number));
         }
 
+        void putCopy(String key) {
+            Older read = map().get(tx, key);
+            if (read != null) {
+                map().put(tx, key, Records.with(read, "fee", 1));
+            }
+        }
+
         void update(String key, Update update) {
             map().update(tx, key, update);
         }
@@ -64,6 +73,9 @@ class EveryPathTest extends TwoProcesses {
     private static Map<String, Consumer<Use>> writes() {
         Map<String, Consumer<Use>> writes = new TreeMap<>();
         STORED.keySet().forEach(key -> writes.put("put " + key, it -> it.put(key, key)));
+        STORED.keySet().forEach(key -> writes.put("change " + key, it -> it.putCopy(key)));
+        writes.put("put new", it -> it.map().put(it.tx, "owned", Records.asNew(built("new"))));
+        writes.put("discard", it -> it.map().discard(it.tx, "owned"));
         Stream.of("owned", "queued", "listed")
                 .forEach(number -> writes.put("copy " + number, it -> it.put("copy of " + number, number)));
         writes.put("delete", it -> it.map().delete(it.tx, "owned"));
@@ -107,6 +119,12 @@ class EveryPathTest extends TwoProcesses {
                     }
                     List<Newer> left = recordsIn(path, name);
                     results.add(result + left);
+                    if (!name.contains("overwrite") && !name.contains("discard")) {
+                        softly.assertThat(left)
+                                .as("%s in %s", name, path.name())
+                                .extracting(Newer::number)
+                                .contains("owned", "queued", "listed", "digits", "scale", "series");
+                    }
                     for (Newer record : left) {
                         if (!record.number().equals("new")) {
                             softly.assertThat(left)
@@ -126,32 +144,33 @@ class EveryPathTest extends TwoProcesses {
         for (String write : List.of("put digits", "put scale", "set digits", "set scale", "max scale", "set series")) {
             String key = write.substring("put ".length());
             SharedMap<String, Newer> newer = yard.map(write, Newer.class);
+            SharedMap<String, Older> older = yard.map(write, Older.class);
             Newer exact = STORED.getOrDefault(key, owned(key));
-            us.run(tx -> new Use(tx, yard, write).put(key, key));
+            // A record that is declared new is stored even if another test has shown this process the newer version.
+            Consumer<Transaction> put = tx -> older.put(tx, key, Records.asNew(built(key)));
+            us.run(put);
 
-            try {
-                race(
-                        tx -> writes().getOrDefault(write, it -> {}).accept(new Use(tx, yard, write)),
-                        tx -> newer.put(tx, key, exact));
-            } catch (MappingException refusal) {
-                assertThat(write).isEqualTo("set series");
-            }
+            Throwable refusal = catchThrowable(() -> race(
+                    write.startsWith("put") ? put : tx -> writes().getOrDefault(write, it -> {}).accept(new Use(tx, yard, write)),
+                    tx -> newer.put(tx, key, exact)));
 
+            assertThat(refusal instanceof MappingException).as(write).isEqualTo(write.startsWith("put") || write.equals("set series"));
             assertThat(recordsIn(yard, write)).as(write).containsExactly(exact);
         }
     }
 
     @Test
     void andTheDigitsOfAWholeNumberThatNoFloatHolds() throws Exception {
-        record Wide(@Identity String number, double grams) {}
-        record Narrow(@Identity String number, float grams) {}
+        record Wide(String number, double grams) {}
+        record Narrow(String number, float grams) {}
         var exact = new Wide("A", (1 << 24) + 1);
         SharedMap<String, Wide> newer = yard.map("boxes", Wide.class);
         Consumer<Transaction> putRounded =
                 tx -> yard.map("boxes", Narrow.class).put(tx, "a", new Narrow("A", (float) exact.grams()));
         us.run(putRounded);
 
-        race(putRounded, tx -> newer.put(tx, "a", exact));
+        assertThatThrownBy(() -> race(putRounded, tx -> newer.put(tx, "a", exact)))
+                .hasMessageContaining("use double");
 
         assertThat(newer.get(us.snapshot(), "a")).isEqualTo(exact);
     }

@@ -45,10 +45,11 @@ class ObjectVersionTest extends TwoProcesses {
 
     @Test
     void aChangeThatTheCopyHasNotSeenFailsTheGuardEvenInAnUnknownField() {
+        record OlderBox(String owner) {}
         Outcome<?> outcome = race(
                 tx -> {
                     boxes.onlyIfVersion(tx, "a", shown);
-                    boxes.delete(tx, "a");
+                    yard.map("boxes", OlderBox.class).delete(tx, "a");
                 },
                 tx -> yard.map("boxes", NewerBox.class).update(tx, "a", Update.set("hazmat", true)));
 

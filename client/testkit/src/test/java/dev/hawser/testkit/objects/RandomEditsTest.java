@@ -3,7 +3,6 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
-import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import dev.hawser.Share;
 import dev.hawser.testkit.TestCluster;
@@ -82,27 +81,6 @@ class RandomEditsTest {
                 Map<Seal, Integer> checks) {}
     }
 
-    interface Identified {
-        record Seal(@Identity String id, int state) {}
-
-        sealed interface Job {
-            record Lift(@Identity String id, int state) implements Job {}
-
-            record Unknown() implements Job {}
-        }
-
-        record Box(
-                @Identity String id,
-                int state,
-                Plain.Status status,
-                Job job,
-                Seal seal,
-                Optional<Seal> spare,
-                List<Seal> used,
-                Set<Seal> loose,
-                Map<Seal, Integer> checks) {}
-    }
-
     private final TestCluster cluster = TestCluster.start();
     private final Hawser hawser = cluster.connect();
     private final List<Share> shares = List.of(hawser.create("yard"), hawser.create("ship"));
@@ -114,18 +92,12 @@ class RandomEditsTest {
     }
 
     @Test
-    void withoutIdentitiesRebuiltRecordsAreRefusedWhereTheyCouldLoseSomething() throws Exception {
-        assertThat(shareOfRebuildingEditsThatCommit(Plain.Box.class)).isBetween(0.02, 0.6);
+    void anEditThatCommitsLeavesWhatTheNewProgramWouldHave() throws Exception {
+        assertThat(editsThatCommit(Plain.Box.class)).isGreaterThan(SEEDS * EDITS_PER_SEED / 10);
     }
 
-    @Test
-    void withIdentitiesMostOfThemCommit() throws Exception {
-        assertThat(shareOfRebuildingEditsThatCommit(Identified.Box.class)).isGreaterThan(0.6);
-    }
-
-    private double shareOfRebuildingEditsThatCommit(Class<?> oldType) throws Exception {
+    private int editsThatCommit(Class<?> oldType) throws Exception {
         String name = oldType.getEnclosingClass().getSimpleName();
-        int rebuilding = 0;
         int refused = 0;
         for (int seed = 0; seed < SEEDS; seed++) {
             var older = new RandomEditor(hawser, shares, name + "-old" + seed, oldType);
@@ -143,19 +115,16 @@ class RandomEditsTest {
                     older.edit(choices);
                     newer.edit(choices);
                 } catch (MappingException refusal) {
-                    assertThat(older.mayBeRefused())
+                    assertThat(older.mayBeRefused() || String.valueOf(refusal.getMessage()).contains("transaction removes"))
                             .as("%s: %s", where, refusal)
                             .isTrue();
                     refused++;
                 }
-                rebuilding += older.mayBeRefused() ? 1 : 0;
                 assertThat(judge.contents()).as(where).isEqualTo(newer.contents());
             }
         }
-        System.out.printf(
-                "%s: %d edits, %d with a built record or a stand-in, %d refused%n",
-                name, SEEDS * EDITS_PER_SEED, rebuilding, refused);
-        return 1 - (double) refused / rebuilding;
+        System.out.printf("%d edits, %d refused%n", SEEDS * EDITS_PER_SEED, refused);
+        return SEEDS * EDITS_PER_SEED - refused;
     }
 
     private static Newer.Box box(int seed) {

@@ -81,8 +81,22 @@ class TypesTest extends TwoProcesses {
         us.run(tx -> older.put(tx, "a", Records.with(older.require(tx, "a"), "box", "Y")));
         assertThat(jobs().get(us.snapshot(), "a")).isEqualTo(new Job.Lift("Y", "north"));
 
-        assertConflict(tx -> jobs().put(tx, "b", PAUSE), tx -> jobs().put(tx, "b", LIFT));
+        assertNoConflict(tx -> jobs().put(tx, "b", PAUSE), tx -> jobs().put(tx, "b", LIFT));
         assertThat(json("jobs", "b")).isEqualTo("{\"$type\":\"Pause\",\"minutes\":5}");
+    }
+
+    @Test
+    void aChoiceThatAVersionLacksIsRemovedOnlyByDiscard() throws Exception {
+        us.run(tx -> jobs().put(tx, "a", new Job.Batch(List.of())));
+        SharedMap<String, StrictJob> strict = yard.map("jobs", StrictJob.class);
+
+        assertThatThrownBy(() -> race(tx -> strict.delete(tx, "b"), tx -> jobs().put(tx, "b", PAUSE)))
+                .hasMessageContainingAll("jobs/b", "minutes", "discard");
+        assertThatThrownBy(() -> us.run(tx -> yard.map("jobs", OldJob.class).delete(tx, "b")))
+                .hasMessageContainingAll("jobs/b", "minutes", "discard");
+        us.run(tx -> strict.discard(tx, "a"));
+
+        assertThat(jobs().entries(us.snapshot())).containsOnlyKeys("b");
     }
 
     @Test

@@ -3,9 +3,13 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.function.BiConsumer;
+import dev.hawser.SharedList;
+import dev.hawser.SharedQueue;
+import dev.hawser.Hawser;
+import java.util.Objects;
 import dev.hawser.AbortReason;
 import dev.hawser.DroppedFields;
-import dev.hawser.Identity;
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.Records;
@@ -21,15 +25,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An old program moves and edits what a new one has stored. Only container "X" is hazardous, wherever it goes. */
 class UnknownFieldsTest extends TwoProcesses {
     record NewBox(String number, int weight, @Nullable String hazmat) {}
 
     record OldBox(String number, int weight) {}
-
-    record KnownBox(@Identity String number, int weight) {}
 
     record NewSlot(@Nullable NewBox box) {}
 
@@ -87,7 +88,12 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void aContainerKeepsItsFieldsThroughAQueueAListAndAnotherShare() throws Exception {
         us.run(tx -> yard.queue("gate", OldBox.class).append(tx, older(yard).require(tx, "a")));
-        OldBox taken = us.transact(tx -> yard.queue("gate", OldBox.class).take(tx));
+        assertRefused(tx -> yard.queue("gate", OldBox.class).take(tx));
+        OldBox taken = us.transact(tx -> {
+            OldBox head = Objects.requireNonNull(yard.queue("gate", OldBox.class).peek(tx));
+            yard.queue("gate", OldBox.class).discard(tx);
+            return head;
+        });
         us.run(tx -> berth.list("jobs", OldBox.class).append(tx, "1", taken));
         us.run(tx -> older(berth)
                 .put(tx, "bay", berth.list("jobs", OldBox.class).values(tx).get(0)));
@@ -116,209 +122,171 @@ class UnknownFieldsTest extends TwoProcesses {
     }
 
     @Test
-    void soIsOneThatIsRebuiltFromAnEarlierTransactionButNotANewOne() throws Exception {
+    void soIsOneThatIsRebuiltFromAnEarlierTransactionButNotOneThatIsDeclaredNew() throws Exception {
         OldBox taken = us.transact(tx -> older(yard).require(tx, "a"));
 
         assertRefused(tx -> older(berth).put(tx, "bay", new OldBox(taken.number(), 5)));
         us.run(tx -> older(berth).put(tx, "bay", Records.with(taken, "weight", 5)));
-        us.run(tx -> older(berth).put(tx, "deck", new OldBox("Z", 7)));
+        us.run(tx -> older(berth).put(tx, "deck", Records.asNew(new OldBox("Z", 7))));
 
         assertThat(newer(berth).values(us.snapshot()))
                 .containsExactly(new NewBox("X", 5, "class 3"), new NewBox("Z", 7, null));
     }
 
+    /** This is what no rule can refuse. It removes nothing. */
     @Test
-    void aCopyFromARequestIsNewAndNeitherTakesNorDestroysAField() throws Exception {
-        var copy = new KnownBox("X", 5);
-        SharedMap<String, KnownBox> slots = known(yard);
-        us.run(tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    void aProcessThatHasNeverMetTheFieldStoresABuiltRecordButReplacesNothingWithIt() throws Exception {
+        record Unaware(String number, int weight) {}
+        SharedMap<String, Unaware> slots = yard.map("slots", Unaware.class);
 
-        assertThatThrownBy(() -> us.run(tx -> older(yard).put(tx, "b", new OldBox("X", 5))))
-                .isInstanceOf(MappingException.class);
-        us.run(tx -> slots.put(tx, "c", copy));
-        assertThat(newer(yard).values(us.snapshot())).containsExactly(X, HAZARDOUS_Y, new NewBox("X", 5, null));
-
+        us.run(tx -> slots.put(tx, "c", new Unaware("X", 5)));
         us.run(tx -> slots.delete(tx, "c"));
-        us.run(tx -> {
-            slots.delete(tx, "a");
-            slots.put(tx, "c", copy);
-        });
-        assertThat(newer(yard).values(us.snapshot())).containsExactly(HAZARDOUS_Y, new NewBox("X", 5, "class 3"));
-    }
 
-    /** These are also the calls for a container that leaves, and comes back with other cargo. */
-    @Test
-    void aDeleteAndALaterPutOfSuchACopyAreADepartureAndAnArrival() throws Exception {
-        SharedMap<String, KnownBox> slots = known(yard);
-
-        us.run(tx -> slots.delete(tx, "a"));
-        us.run(tx -> slots.put(tx, "c", new KnownBox("X", 5)));
-
-        assertThat(newer(yard).values(us.snapshot())).containsExactly(Y, new NewBox("X", 5, null));
+        assertRefused(tx -> slots.put(tx, "a", new Unaware("X", 5)));
+        assertRefused(tx -> slots.put(tx, "c", new Unaware("Z", 5)));
     }
 
     @Test
-    void aMoveInTwoTransactionsIsRefusedIfTheCopyHoldsAnyPartOfItsOriginal() throws Exception {
-        record Job(String id, String crane, int priority) {}
-        record KnownJob(@Identity String id, String crane) {}
-        us.run(tx -> yard.queue("jobs", Job.class).append(tx, new Job("J1", "north", 9)));
-        KnownJob taken = us.transact(yard.queue("jobs", KnownJob.class)::take);
-        SharedMap<String, KnownJob> running = yard.map("running", KnownJob.class);
+    void aMoveInTwoTransactionsIsRefusedAtItsDelete() {
+        record Unaware(String number, int weight) {}
 
-        assertRefused(tx -> running.put(tx, "a", new KnownJob(taken.id(), "south")));
-        assertRefused(tx -> running.put(tx, "a", new KnownJob("J1", taken.crane())));
-        us.run(tx -> running.put(tx, "a", taken));
-        us.run(tx -> running.put(tx, "b", new KnownJob("J2", taken.crane())));
+        assertThatThrownBy(() -> us.run(tx -> yard.map("slots", Unaware.class).delete(tx, "a")))
+                .isInstanceOf(MappingException.class)
+                .hasMessageContainingAll("slots/a", "[hazmat]", "discard");
 
-        assertThat(yard.map("running", Job.class).values(us.snapshot()))
-                .containsExactly(new Job("J1", "north", 9), new Job("J2", "north", 0));
+        assertThat(newer(yard).values(us.snapshot())).containsExactly(X, Y);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-move-in-two-transactions-loses-unknown-fields.md",
-            withExceptions = AssertionError.class)
-    void aMoveInTwoTransactionsOfTwoProcessesKeepsTheUnknownFieldsOrThrows() throws Exception {
-        try {
-            us.run(tx -> known(yard).delete(tx, "a"));
-            them.run(tx -> known(yard).put(tx, "c", new KnownBox("X", 5)));
-        } catch (MappingException refusal) {
-            assertThat(refusal).hasMessageContaining("hazmat");
+    void overwriteAndDiscardMeetTheFieldsThatTheyDropInOpenSharesAndOthers() throws Exception {
+        record First(String number, int weight) {}
+        record Second(String number, int weight) {}
+        record Third(String number, int weight) {}
+        record Fourth(String number, int weight) {}
+        try (Hawser stranger = cluster.connect()) {
+            Share remote = stranger.remote(yard.name());
+            assertMeets(us, yard, new First("X", 1), (tx, slots) -> slots.discard(tx, "a"));
+            assertMeets(us, yard, new Second("X", 1), (tx, slots) -> slots.overwrite(tx, "a", new Second("Z", 1)));
+            assertMeets(stranger, remote, new Third("X", 1), (tx, slots) -> slots.discard(tx, "a"));
+            assertMeets(stranger, remote, new Fourth("X", 1), (tx, slots) -> slots.overwrite(tx, "a", new Fourth("Z", 1)));
         }
+    }
 
-        assertThat(us.<List<NewBox>>transact(newer(yard)::values)).doesNotContain(new NewBox("X", 5, null));
+    @SuppressWarnings("unchecked")
+    private <T> void assertMeets(Hawser process, Share share, T copy, BiConsumer<Transaction, SharedMap<String, T>> drop) throws Exception {
+        SharedMap<String, T> slots = share.map("slots", (Class<T>) copy.getClass());
+        process.run(tx -> newer(share).put(tx, "a", X));
+
+        process.run(tx -> drop.accept(tx, slots));
+
+        assertThatThrownBy(() -> process.run(tx -> slots.put(tx, "c", copy))).hasMessageContaining("hazmat");
     }
 
     @Test
-    void soIsOneOfNumbersAloneThatMayBeRebuiltFromOne() throws Exception {
-        record Job(long id, String crane) {}
-        record OldJob(long id) {}
-        record KnownJob(@Identity long id) {}
-        us.run(tx -> List.of(1, 2).forEach(id -> yard.queue("jobs", Job.class).append(tx, new Job(id, "north"))));
-        OldJob first = us.transact(yard.queue("jobs", OldJob.class)::take);
-        KnownJob second = us.transact(yard.queue("jobs", KnownJob.class)::take);
-
-        assertRefused(tx -> yard.queue("jobs", OldJob.class).append(tx, new OldJob(first.id())));
-        assertRefused(tx -> yard.queue("jobs", KnownJob.class).append(tx, new KnownJob(second.id())));
-        us.run(tx -> yard.queue("jobs", KnownJob.class).append(tx, new KnownJob(3)));
-    }
-
-    @Test
-    void rebuiltRecordsWithAnIdentityAreSwappedWithTheirOwnFields() throws Exception {
-        us.run(tx -> {
-            KnownBox first = known(yard).require(tx, "a");
-            known(yard).put(tx, "a", new KnownBox(known(yard).require(tx, "b").number(), 5));
-            known(yard).put(tx, "b", new KnownBox(first.number(), 6));
-        });
-        assertThat(newer(yard).values(us.snapshot()))
-                .containsExactly(new NewBox("Y", 5, null), new NewBox("X", 6, "class 3"));
-    }
-
-    @Test
-    void aKeyThatIsReusedForAnotherIdentityKeepsNothing() throws Exception {
-        us.run(tx -> known(yard).put(tx, "a", new KnownBox("Z", 7)));
-        assertThat(newer(yard).get(us.snapshot(), "a")).isEqualTo(new NewBox("Z", 7, null));
-    }
-
-    @Test
-    void anIdentityThatNamesTwoDifferentRecordsSettlesNothing() throws Exception {
-        us.run(tx -> newer(berth).put(tx, "bay", new NewBox("X", 1, null)));
+    void aPolledJobIsStoredAgainAndEachCopyExcusesOneRemoval() throws Exception {
+        SharedQueue<OldBox> gate = yard.queue("gate", OldBox.class);
+        us.run(tx -> List.of(X, X).forEach(box -> yard.queue("gate", NewBox.class).append(tx, box)));
 
         assertRefused(tx -> {
-            KnownBox planned = known(berth).require(tx, "bay");
-            known(yard).put(tx, "a", new KnownBox(planned.number(), 5));
+            gate.take(tx);
+            older(berth).put(tx, "bay", gate.take(tx));
         });
+        us.run(tx -> older(berth).put(tx, "bay", Records.with(gate.take(tx), "weight", 5)));
+
+        assertThat(newer(berth).values(us.snapshot())).containsExactly(new NewBox("X", 5, "class 3"));
+        assertThat(gate.size(us.snapshot())).isOne();
+    }
+
+    @Test
+    void anotherRecordWithTheSameUnknownFieldsExcusesNoRemoval() throws Exception {
+        us.run(tx -> newer(berth).put(tx, "bay", new NewBox("Z", 1, "class 3")));
+
+        assertRefused(tx -> older(yard).put(tx, "a", older(berth).require(tx, "bay")));
     }
 
     @Test
     void aMoveToAnotherKeyCanBeFollowedByAnEdit() throws Exception {
         us.run(tx -> {
-            known(yard).delete(tx, "b");
-            known(yard).moveTo(tx, "a", known(yard), "b");
-            known(yard).put(tx, "b", new KnownBox("X", 9));
+            older(yard).delete(tx, "b");
+            older(yard).moveTo(tx, "a", older(yard), "b");
+            older(yard).put(tx, "b", Records.with(older(yard).require(tx, "b"), "weight", 9));
         });
         assertThat(newer(yard).entries(us.snapshot())).containsOnly(Map.entry("b", new NewBox("X", 9, "class 3")));
     }
 
     @Test
     void aBlindPutConflictsOnlyWithFieldsThatItDoesNotKnow() throws Exception {
-        assertNoConflict(
-                tx -> known(yard).put(tx, "b", new KnownBox("Y", 8)),
-                tx -> newer(yard).put(tx, "b", new NewBox("Y", 3, null)));
-        assertConflict(
-                tx -> known(yard).put(tx, "b", new KnownBox("Y", 9)),
-                tx -> newer(yard).put(tx, "b", new NewBox("Y", 4, "class 8")));
+        record Unaware(String number, int weight) {}
+        Consumer<Transaction> put = tx -> yard.map("slots", Unaware.class).put(tx, "b", new Unaware("Y", 8));
 
-        assertThat(us.<NewBox>transact(tx -> newer(yard).require(tx, "b"))).isEqualTo(new NewBox("Y", 9, "class 8"));
+        assertNoConflict(put, tx -> newer(yard).put(tx, "b", new NewBox("Y", 3, null)));
+        assertKeptInARace(put);
     }
 
     @Test
-    void aRebuiltRecordKeepsAFieldThatItsDeletedOriginalGainedAfterTheSnapshot() {
-        assertKeptInARace(tx -> known(yard).delete(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    void soDoesABlindDelete() throws Exception {
+        assertNoConflict(tx -> older(yard).delete(tx, "b"), tx -> newer(yard).put(tx, "b", new NewBox("Y", 3, null)));
+        assertKeptInARace(tx -> older(yard).delete(tx, "b"));
     }
 
     @Test
-    void alsoIfARecordThatWasReadTakesTheOriginalsPlace() {
-        assertKeptInARace(
-                tx -> known(yard).put(tx, "b", known(yard).require(tx, "a")),
-                tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+    void andThePutOfARecordThatBringsTheSameUnknownField() {
+        assertKeptInARace(tx -> older(yard).put(tx, "b", older(yard).require(tx, "a")));
+    }
+
+    @Test
+    void overwriteAndDiscardConflictWithNothing() {
+        assertNoConflict(tx -> older(yard).discard(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+        assertNoConflict(tx -> older(yard).overwrite(tx, "b", new OldBox("Z", 7)), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void alsoIfTheOriginalIsNested(boolean byUpdate) throws Exception {
-        record KnownSlot(@Nullable KnownBox box) {}
-        SharedMap<String, KnownSlot> bays = yard.map("bays", KnownSlot.class);
-        us.run(tx -> bays.put(tx, "a", new KnownSlot(null)));
+    @ValueSource(strings = {"put", "update", "delete"})
+    void aBlindWriteOfANestedRecordConflictsOnlyWithFieldsThatItDoesNotKnow(String call) throws Exception {
+        SharedMap<String, OldSlot> older = yard.map("bays", OldSlot.class);
+        SharedMap<String, NewSlot> newer = yard.map("bays", NewSlot.class);
+        OldBox box = Records.asNew(new OldBox("Z", 7));
+        Consumer<Transaction> write = switch (call) {
+            case "put" -> tx -> older.put(tx, "a", new OldSlot(box));
+            case "update" -> tx -> older.update(tx, "a", Update.set("box", box));
+            default -> tx -> older.delete(tx, "a");
+        };
 
-        assertKeptInARace(
-                byUpdate
-                        ? tx -> bays.update(tx, "a", Update.set("box", null))
-                        : tx -> bays.put(tx, "a", new KnownSlot(null)),
-                tx -> yard.map("bays", NewSlot.class).put(tx, "a", new NewSlot(HAZARDOUS_Y)));
+        assertNoConflict(write, tx -> newer.put(tx, "a", new NewSlot(Y)));
+        assertThatThrownBy(() -> race(write, tx -> newer.put(tx, "a", new NewSlot(HAZARDOUS_Y))))
+                .hasMessageContaining("hazmat");
+
+        assertThat(newer.get(us.snapshot(), "a")).isEqualTo(new NewSlot(HAZARDOUS_Y));
     }
 
     @Test
-    void aDeleteAfterTheRebuiltRecordIsRefusedInSuchARace() {
-        assertThatThrownBy(() -> race(
-                        tx -> {
-                            older(berth).put(tx, "bay", new OldBox("Y", 9));
-                            older(yard).delete(tx, "b");
-                        },
-                        tx -> newer(yard).put(tx, "b", HAZARDOUS_Y)))
-                .isInstanceOf(MappingException.class);
-    }
+    void soDoesTheRemovalOfAListsElement() throws Exception {
+        SharedList<NewBox> plan = yard.list("plan", NewBox.class);
+        us.run(tx -> plan.append(tx, "1", Y));
 
-    @Test
-    void aDeleteBesideABuiltRecordOfAnotherTypeStaysBlind() {
-        record Departure(String number) {}
-        assertNoConflict(
-                tx -> {
-                    older(yard).delete(tx, "b");
-                    yard.queue("log", Departure.class).append(tx, new Departure("Y"));
-                },
-                tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+        assertThatThrownBy(() -> race(tx -> yard.list("plan", OldBox.class).remove(tx, "1"), tx -> plan.replace(tx, "1", HAZARDOUS_Y)))
+                .hasMessageContaining("hazmat");
+
+        assertThat(plan.values(us.snapshot())).containsExactly(HAZARDOUS_Y);
     }
 
     @Test
     void aNestedRecordThatAConstructorHasRebuiltIsNotTakenAsNew() throws Exception {
-        record Tidy(int bay, KnownBox box) {
+        record Tidy(int bay, OldBox box) {
             @SuppressWarnings("UnusedMethod") // The mapper calls it.
             Tidy {
-                box = new KnownBox("no. " + box.number().charAt(box.number().length() - 1), box.weight());
+                box = new OldBox("no. " + box.number().charAt(box.number().length() - 1), box.weight());
             }
         }
         SharedMap<String, Tidy> bays = berth.map("bays", Tidy.class);
-        us.run(tx -> {
-            berth.map("bays", NewSlot.class).put(tx, "a", new NewSlot(X));
-            berth.map("bays", NewSlot.class).put(tx, "b", new NewSlot(Y));
-        });
+        us.run(tx -> berth.map("bays", NewSlot.class).put(tx, "a", new NewSlot(X)));
         Tidy shown = bays.require(us.snapshot(), "a");
 
         assertRefused(tx -> bays.put(tx, "c", bays.require(tx, "a")));
         assertRefused(tx -> bays.put(tx, "a", Records.with(shown, "bay", 2)));
-        assertRefused(tx -> known(berth).put(tx, "bay", shown.box()));
-        us.run(tx -> bays.put(tx, "c", bays.require(tx, "b")));
+        assertRefused(tx -> bays.overwrite(tx, "c", shown));
+        assertRefused(tx -> older(berth).put(tx, "bay", shown.box()));
+        us.run(tx -> bays.update(tx, "a", Update.set("bay", 2)));
     }
 
     @Test
@@ -362,18 +330,16 @@ class UnknownFieldsTest extends TwoProcesses {
         assertRefused(tx -> yard.set("seen", Hazard.class).add(tx, read));
     }
 
-    private void assertKeptInARace(Consumer<Transaction> removal, Consumer<Transaction> theirs) {
-        assertConflict(removal.andThen(tx -> known(berth).put(tx, "bay", new KnownBox("Y", 9))), theirs);
-        assertThat(newer(berth).get(us.snapshot(), "bay")).isEqualTo(new NewBox("Y", 9, "class 8"));
+    private void assertKeptInARace(Consumer<Transaction> removal) {
+        assertThatThrownBy(() -> race(removal, tx -> newer(yard).put(tx, "b", HAZARDOUS_Y)))
+                .isInstanceOf(MappingException.class)
+                .hasMessageContaining("hazmat");
+        assertThat(newer(yard).values(us.snapshot())).containsExactly(X, HAZARDOUS_Y);
     }
 
     private void assertRefused(Consumer<Transaction> body) {
         assertThatThrownBy(() -> us.run(body)).isInstanceOf(MappingException.class);
         assertThat(newer(yard).values(us.snapshot())).containsExactly(X, Y);
-    }
-
-    private static SharedMap<String, KnownBox> known(Share share) {
-        return share.map("slots", KnownBox.class);
     }
 
     private static SharedMap<String, NewBox> newer(Share share) {

@@ -3,6 +3,7 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.SharedList;
 import dev.hawser.AbortReason;
 import dev.hawser.Index;
 import dev.hawser.MappingException;
@@ -27,13 +28,19 @@ class WrongTypesTest extends TwoProcesses {
         }
     }
 
+    record Lax(String number, int weight) {}
+
     @Test
-    void anUnreadableObjectIsNamedAndLeftOutOfAnIndexUntilItIsRepaired() throws Exception {
+    void anUnreadableObjectIsNamedAndStopsAnIndexUntilItIsRepaired() throws Exception {
         stock();
         Index<String, String, Box> byNumber = boxes().index(Box::number);
-        us.run(tx -> boxes().update(tx, "a", Update.set("weight", -1)));
+        us.run(tx -> yard.map("boxes", Lax.class).put(tx, "a", new Lax("X", -1)));
 
-        assertThat(byNumber.find(us.snapshot(), "Y")).containsOnlyKeys("b");
+        assertFails(tx -> byNumber.find(tx, "Y"), "boxes/a", "a weight is negative", "skippingUnreadable");
+        assertFails(tx -> byNumber.findAny(tx, "X"), "boxes/a");
+        assertThat(byNumber.findAny(us.snapshot(), "Y")).isEqualTo(Map.entry("b", new Box("Y", 2)));
+        assertThat(byNumber.skippingUnreadable().find(us.snapshot(), "Y")).containsOnlyKeys("b");
+        assertThat(byNumber.skippingUnreadable().findAny(us.snapshot(), "X")).isNull();
         assertThat(byNumber.unreadable(us.snapshot())).containsOnlyKeys("a");
         assertFails(tx -> boxes().get(tx, "a"), yard.name() + ":boxes/a", "a weight is negative");
         assertFails(tx -> boxes().values(tx), "boxes/a", "a weight is negative");
@@ -44,11 +51,12 @@ class WrongTypesTest extends TwoProcesses {
     }
 
     @Test
-    void anEntryForWhichTheIndexsFunctionThrowsIsLeftOutToo() throws Exception {
+    void anEntryForWhichTheIndexsFunctionThrowsCountsAsUnreadable() throws Exception {
         stock();
         Index<Integer, String, Box> index = boxes().index(box -> 10 / (box.weight() - 1));
 
-        assertThat(index.find(us.snapshot(), 10)).containsOnlyKeys("b");
+        assertFails(tx -> index.find(tx, 10), "boxes/a", "by zero");
+        assertThat(index.skippingUnreadable().find(us.snapshot(), 10)).containsOnlyKeys("b");
         assertThat(index.unreadable(us.snapshot()).get("a")).hasMessageContainingAll("boxes/a", "by zero");
     }
 
@@ -58,6 +66,26 @@ class WrongTypesTest extends TwoProcesses {
         us.run(tx -> yard.map("boxes", Careless.class).put(tx, "a", new Careless("X", 12.5)));
 
         assertFails(tx -> boxes().get(tx, "a"), "Box.weight", "its writer has the wrong type", "type has changed");
+    }
+
+    @Test
+    void anUnreadableEntryOfAMapOrListCanBeDiscarded() throws Exception {
+        record Ship(String name) {}
+        SharedList<Box> list = yard.list("plan", Box.class);
+        us.run(tx -> {
+            yard.map("plan", Ship.class).put(tx, "a", new Ship("Ada"));
+            yard.list("plan", Ship.class).append(tx, "a", new Ship("Ada"));
+        });
+        record Crane(int number) {}
+
+        assertFails(tx -> yard.list("plan", Crane.class).remove(tx, "a"), "plan/a", "[name]", "discard");
+        us.run(tx -> {
+            yard.map("plan", Crane.class).discard(tx, "a");
+            yard.list("plan", Crane.class).discard(tx, "a");
+        });
+
+        assertThat(yard.map("plan", Ship.class).size(us.snapshot())).isZero();
+        assertThat(list.ids(us.snapshot())).isEmpty();
     }
 
     @Test
@@ -101,6 +129,8 @@ class WrongTypesTest extends TwoProcesses {
         assertFails(tx -> yard.map("boxes", Invoice.class).put(tx, "a", new Invoice(1, "A")), "[weight]");
         assertFails(tx -> yard.map("boxes", Invoice.class).update(tx, "a", Update.set("payer", "A")), "Invoice.number");
         assertFails(tx -> yard.map("boxes", String.class).get(tx, "a"), "boxes/a", "a record");
+        assertFails(tx -> yard.map("boxes", String.class).put(tx, "a", "empty"), "boxes/a", "[number, weight]");
+        assertFails(tx -> yard.map("boxes", String.class).delete(tx, "a"), "boxes/a", "discard");
 
         us.run(tx -> ships.overwrite(tx, "a", new Ship("Ada", 9)));
         assertThat(ships.get(us.snapshot(), "a")).isEqualTo(new Ship("Ada", 9));

@@ -2,7 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.Identity;
+import dev.hawser.Records;
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
@@ -36,7 +36,7 @@ import org.junit.jupiter.api.Test;
 class RemoteShareTest {
     record Job(Ref<Integer> weight) {}
 
-    record OldCargo(@Identity String bill, int weightKg) {}
+    record OldCargo(String bill, int weightKg) {}
 
     record NewCargo(String bill, int weightKg, String hazard) {}
 
@@ -202,10 +202,15 @@ class RemoteShareTest {
         SharedMap<String, NewCargo> cargo = owner.share("share0").map("cargo", NewCargo.class);
         run(owner, tx -> cargo.put(tx, "a", new NewCargo("B7", 4_000, "explosive")));
 
-        run(stranger, tx -> remote.map("cargo", OldCargo.class).put(tx, "a", new OldCargo("B7", 9_000)));
+        record Unaware(String bill, int weightKg) {}
+
+        assertThat(failureOf(tx -> remote.map("cargo", Unaware.class).put(tx, "a", new Unaware("B7", 9_000))))
+                .hasMessageContaining("hazard");
+        assertThat(failureOf(tx -> remote.map("cargo", Unaware.class).delete(tx, "a")))
+                .hasMessageContaining("hazard");
 
         assertThat(this.<List<NewCargo>>commit(owner, cargo::values))
-                .containsExactly(new NewCargo("B7", 9_000, "explosive"));
+                .containsExactly(new NewCargo("B7", 4_000, "explosive"));
     }
 
     @Test
@@ -265,16 +270,16 @@ class RemoteShareTest {
     }
 
     @Test
-    void blindPutsKeepUnknownDigitsHoweverFarApartTheirKeysLie() {
-        record Exact(@Identity int id, double depth) {}
-        record Rough(@Identity int id, float depth) {}
+    void blindWritesKeepUnknownDigitsHoweverFarApartTheirKeysLie() {
+        record Exact(int id, double depth) {}
+        record Rough(int id, float depth) {}
         SharedMap<Integer, Exact> exact = owner.share("share0").map("depths", Integer.class, Exact.class);
         SharedMap<Integer, Rough> rough = remote.map("depths", Integer.class, Rough.class);
         run(owner, tx -> IntStream.range(0, 3_000).forEach(key -> exact.put(tx, key, new Exact(key, 0.1))));
         story.passMillis(2_000);
 
         for (int gap : List.of(1, 5, 29)) {
-            run(stranger, tx -> IntStream.range(0, 100).forEach(i -> rough.put(tx, i * gap, new Rough(i * gap, 0.1f))));
+            run(stranger, tx -> IntStream.range(0, 100).forEach(i -> rough.update(tx, i * gap, Update.set("depth", 0.1f))));
         }
 
         assertThat(this.<List<Exact>>commit(owner, exact::values))
@@ -284,8 +289,8 @@ class RemoteShareTest {
 
     @Test
     void scatteredPutsOverUnknownDigitsShareTheirFetchesToo() {
-        record Exact(@Identity int id, double depth) {}
-        record Rough(@Identity int id, float depth) {}
+        record Exact(int id, double depth) {}
+        record Rough(int id, float depth) {}
         SharedMap<Integer, Exact> exact = owner.share("share0").map("depths", Integer.class, Exact.class);
         SharedMap<Integer, Rough> rough = remote.map("depths", Integer.class, Rough.class);
         run(owner, tx -> IntStream.range(0, 20_000).forEach(key -> exact.put(tx, key, new Exact(key, 0.1))));
@@ -296,7 +301,8 @@ class RemoteShareTest {
             return false;
         });
 
-        run(stranger, tx -> IntStream.range(0, 2_000).forEach(i -> rough.put(tx, 10 * i, new Rough(10 * i, 0.1f))));
+        assertThat(failureOf(tx -> IntStream.range(0, 2_000).forEach(i -> rough.put(tx, 10 * i, Records.asNew(new Rough(10 * i, 0.1f))))))
+                .hasMessageContaining("use double");
 
         assertThat(fetches.get()).isBetween(1, 16);
         assertThat(this.<List<Exact>>commit(owner, exact::values))

@@ -1,0 +1,60 @@
+package dev.hawser.client.mapping;
+
+import dev.hawser.MappingException;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader runs no constructor, so an update is tried on the local copy. If the constructor takes the result, the update stays blind. If not,
+ * the key counts as read, and the object is judged as the whole transaction leaves it, since a later write may complete the change.
+ */
+record UpdateTrial(ShareWriter share, Key key, RecordCodec record, Function<byte[], Object> decoder) {
+    /** Is called before the update is written, with what it would make of an object. */
+    void before(UnaryOperator<byte[]> update) {
+        if (record.takesAnyValues() || share.hasRead(key)) {
+            return;
+        }
+        byte[] object = share.look(key, any -> true);
+        // An object that an open share lacks may be newer than the snapshot.
+        if (object == null ? !share.isRemote() : rejectionOf(update.apply(object)) != null && isReadable(object)) {
+            share.dependOn(key);
+        }
+    }
+
+    void after() {
+        if (!record.takesAnyValues() && share.hasRead(key)) {
+            RunRecords.of(share.run()).checkAtEnd(this::requireReadable);
+        }
+    }
+
+    /** An object that was unreadable before may be repaired step by step. */
+    private void requireReadable() {
+        byte[] result = share.peek(key);
+        MappingException rejection = result == null ? null : rejectionOf(result);
+        if (rejection != null && isReadable(share.inBase(key))) {
+            throw new MappingException(
+                    "The update would leave "
+                            + ObjectMapper.describe(share.base().name(), key) + " unreadable as " + record.name() + ". "
+                            + rejection.getMessage(),
+                    rejection.getCause() == null ? rejection : rejection.getCause());
+        }
+    }
+
+    private boolean isReadable(byte @Nullable [] object) {
+        return object == null || rejectionOf(object) == null;
+    }
+
+    private @Nullable MappingException rejectionOf(byte[] object) {
+        try {
+            var unused = decoder.apply(object);
+            return null;
+        } catch (MappingException rejection) {
+            return rejection;
+        } catch (AssertionError rejection) {
+            return new MappingException("Its constructor threw " + rejection + ".", rejection);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package dev.hawser.client.raw;
+
+import dev.hawser.MappingException;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyForm;
+import dev.hawser.kernel.values.Values;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * A record that is a key is stored without its components' names, so one whose components of one type have been reordered would name other
+ * entries. The first write of an entry therefore leaves a note of the names in the share, and every use compares them. Any thread may use this.
+ */
+public final class KeyNames {
+    private static final CollectionKey NOTES = CollectionKey.of("$keys", CollectionKind.STRING_MAP);
+    private static final String SEPARATOR = ", ";
+
+    public static final KeyRange KEYS = NOTES.range();
+
+    private final CollectionKey collection;
+    private final Class<?> keyClass;
+    private final List<String> names;
+    private final Key key;
+    private final byte[] ownNote;
+
+    /** A note is never changed, so a share that is not open is asked only until it has shown one that fits. */
+    private volatile boolean fitsRemote;
+
+    /** Each form has a note of its own, since a collection that has been emptied may take another. */
+    public KeyNames(CollectionKey collection, KeyForm form, Class<?> keyClass, List<String> names) {
+        this.collection = collection;
+        this.keyClass = keyClass;
+        this.names = names;
+        String types = form.parts().stream()
+                .map(part -> part.stored.name().substring(0, 1))
+                .collect(Collectors.joining());
+        key = NOTES.keyOf(collection.name() + (collection.kind().isSet() ? "/set/" : "/map/") + types);
+        ownNote = Fields.of(String.join(SEPARATOR, names), Values.ofBoolean(true));
+    }
+
+    /** Throws if the note has one of the names in another place. Returns whether there is a note. */
+    boolean check(ShareReader share) {
+        ShareWriter writer = share instanceof ShareWriter own ? own : null;
+        boolean isRemote = writer != null && writer.isRemote();
+        if (isRemote && fitsRemote) {
+            return true;
+        }
+        share.load(Selection.of(key));
+        byte[] note = writer == null ? share.base().contents().get(key) : writer.peek(key);
+        if (note != null && !Arrays.equals(note, ownNote) && isReordered(namesIn(note))) {
+            if (writer != null) {
+                writer.restOn(key);
+            }
+            throw new MappingException(
+                    ("The keys of %s:%s have the parts %s, and %s has %s, so it would name other entries."
+                                    + " Restore the order of its components, or use a collection of another name.")
+                            .formatted(
+                                    share.base().name(),
+                                    collection.name(),
+                                    namesIn(note),
+                                    keyClass.getSimpleName(),
+                                    names));
+        }
+        if (writer != null && isRemote && note != null && writer.writesTo(key).isEmpty()) {
+            fitsRemote = true;
+        }
+        return note != null;
+    }
+
+    /** The names are that of the note's one field, so the leader lets first writers race only if they have the same ones. */
+    void leaveIfAbsent(ShareWriter share) {
+        if (!check(share)) {
+            share.write(new Write.Replace(key, ownNote));
+        }
+    }
+
+    /** A name that only one of the two has is a renamed component, which changes no key. */
+    private boolean isReordered(List<String> noted) {
+        return names.stream().anyMatch(name -> noted.contains(name) && noted.indexOf(name) != names.indexOf(name));
+    }
+
+    private static List<String> namesIn(byte[] note) {
+        return note.length == 0
+                ? List.of()
+                : List.of(Values.text(new ByteReader(note).readSlice()).split(SEPARATOR, -1));
+    }
+}

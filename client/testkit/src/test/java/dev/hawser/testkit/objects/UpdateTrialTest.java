@@ -1,0 +1,104 @@
+package dev.hawser.testkit.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Expression;
+import dev.hawser.AbortReason;
+import dev.hawser.Hawser;
+import dev.hawser.MappingException;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.Update;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An update stores nothing that the record's constructor rejects in the local copy, and stays blind otherwise. */
+class UpdateTrialTest extends TwoProcesses {
+    record Window(int from, int to) {
+        Window {
+            if (from < 0 || to < from) {
+                throw new IllegalArgumentException("no window");
+            }
+        }
+    }
+
+    record Lax(int from, int to) {}
+
+    @BeforeEach
+    void stock() throws Exception {
+        us.run(tx -> windows(yard).put(tx, "a", new Window(1, 2)));
+    }
+
+    @Test
+    void whatTheConstructorRejectsIsNotStored() throws Exception {
+        try (Hawser stranger = cluster.connect()) {
+            for (Update update : List.of(Update.set("from", -1), Update.add("from", 5), Update.add("to", -5).returning("to"))) {
+                assertThatThrownBy(() -> us.run(tx -> windows(yard).update(tx, "a", update)))
+                        .isInstanceOf(MappingException.class)
+                        .hasMessageContainingAll("windows/a", "no window");
+                assertThatThrownBy(() -> stranger.run(tx -> windows(stranger.remote(yard.name())).update(tx, "a", update)))
+                        .isInstanceOf(MappingException.class);
+            }
+        }
+        assertThat(stored()).isEqualTo(new Window(1, 2));
+    }
+
+    @Test
+    void alsoIfTheObjectIsNewerThanTheSnapshot() {
+        assertThatThrownBy(() -> race(
+                        tx -> windows(yard).update(tx, "b", Update.set("from", 3)),
+                        tx -> windows(yard).put(tx, "b", new Window(1, 2))))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void whatItTakesStaysBlind() throws Exception {
+        assertNoConflict(
+                tx -> windows(yard).update(tx, "a", Update.add("to", 1)),
+                tx -> windows(yard).update(tx, "a", Update.add("to", 1)));
+
+        assertThat(stored()).isEqualTo(new Window(1, 4));
+    }
+
+    @Test
+    void aStaleCopyRefusesNothing() throws Exception {
+        assertConflict(
+                tx -> windows(yard).update(tx, "a", Update.set("from", 5)),
+                tx -> windows(yard).update(tx, "a", Update.set("to", 9)));
+
+        assertThat(stored()).isEqualTo(new Window(5, 9));
+    }
+
+    @Test
+    void aFalseGuardIsStillAnAbort() {
+        for (Update update : List.of(
+                Update.set("from", 5).onlyIf("to", 9),
+                Update.add("from", -5).onlyIf(Expression.field("from").atLeast(5)))) {
+            assertAborted(us.runAsync(tx -> windows(yard).update(tx, "a", update)).join(), AbortReason.GUARD_FAILED);
+        }
+    }
+
+    @Test
+    void aChangeMayTakeSeveralUpdatesAndARepairSeveralTransactions() throws Exception {
+        us.run(tx -> {
+            windows(yard).update(tx, "a", Update.set("from", 5));
+            windows(yard).update(tx, "a", Update.set("to", 9));
+        });
+        assertThat(stored()).isEqualTo(new Window(5, 9));
+
+        us.run(tx -> yard.map("windows", Lax.class).put(tx, "a", new Lax(-1, -2)));
+        us.run(tx -> windows(yard).update(tx, "a", Update.set("from", 1)));
+        us.run(tx -> windows(yard).update(tx, "a", Update.set("to", 3)));
+        assertThat(stored()).isEqualTo(new Window(1, 3));
+    }
+
+    private Window stored() throws Exception {
+        return us.transact(tx -> windows(yard).require(tx, "a"));
+    }
+
+    private static SharedMap<String, Window> windows(Share share) {
+        return share.map("windows", Window.class);
+    }
+}

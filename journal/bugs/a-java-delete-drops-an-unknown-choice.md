@@ -1,0 +1,15 @@
+# A Java program removed a record of a type that it lacks without a word
+
+Reports: 61. Harm: lost data. State: fixed.
+
+**Found by** writing the first of [the two rules](../two-rules-for-unknown-fields.md).
+
+**How it showed.** A program whose sealed interface had no `Unknown` deleted or replaced a newer kind of job. One whose map held strings did the same to a record.
+
+**Cause.** Only records that the program had a mapping for were searched for unknown fields.
+
+**Fix.** All fields of such a record count as unknown. A map of plain values looks only at what its copy has, so it still removes a record unseen in a share that is not open, or in a race.
+
+**Cost.** A look-up in the local copy for each put or delete of a plain value.
+
+**Test.** `TypesTest.aChoiceThatAVersionLacksIsRemovedOnlyByDiscard` and `WrongTypesTest.anUnrelatedRecordIsNeitherReadNorMergedButMayOverwrite`.
