@@ -61,8 +61,11 @@ class ChangesTest {
         assertThat(keysIn(changes("plain", "keys").succeeded()).size()).isEqualTo(keys.size() + 1);
         String typed = changes("typed", "keys", "--typed").succeeded();
         assertThat(keysIn(typed))
-                .isEqualTo(Stream.concat(Stream.of(noteOfNames), keys.stream()
-                        .<JsonNode>map(key -> JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate))))
+                .isEqualTo(Stream.concat(
+                                Stream.of(noteOfNames),
+                                keys.stream()
+                                        .<JsonNode>map(key ->
+                                                JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate))))
                         .collect(Collectors.toSet()));
         try (Stream<String> events = get("feed?consumer=http&pattern=keys").body()) {
             assertThat(events.filter(line -> line.startsWith("data: ")).findFirst())

@@ -133,7 +133,7 @@ class ObjectsTest {
         assertThat(newer.entries(hawser.snapshot()))
                 .containsExactly(
                         Map.entry("A-1", new NewBox("TGHU3", 4_000, "Harborline")),
-Map.entry("A-2", new NewBox("TGHU4", 4_000, "Harborline")),
+                        Map.entry("A-2", new NewBox("TGHU4", 4_000, "Harborline")),
                         Map.entry("B-7", new NewBox("MSKU2", 8_000, "Bolt")));
     }
 }

@@ -3,8 +3,6 @@ package dev.hawser.testkit.guide;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.MappingException;
-import dev.hawser.Records;
 import dev.hawser.Added;
 import dev.hawser.ConnectionState;
 import dev.hawser.EntryChange;
@@ -12,8 +10,10 @@ import dev.hawser.Expression;
 import dev.hawser.Hawser;
 import dev.hawser.InDoubtException;
 import dev.hawser.Index;
+import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.OutcomeUnknownException;
+import dev.hawser.Records;
 import dev.hawser.Ref;
 import dev.hawser.Resolution;
 import dev.hawser.Share;
@@ -282,7 +282,12 @@ class SamplesTest {
 
     @Test
     void changingARecord() throws Exception {
-        record ContainerV2(String number, Status status, int weightKg, @Added List<String> seals, @Added String owner) {
+        record ContainerV2(
+                String number,
+                Status status,
+                int weightKg,
+                @Added List<String> seals,
+                @Added String owner) {
             ContainerV2 {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
             }
@@ -296,7 +301,8 @@ class SamplesTest {
         hawser.run(tx -> newYard.put(tx, "A-12", newYard.require(tx, "A-12")));
         hawser.run(tx -> yard.put(tx, "A-12", new Container("MSKU1", Status.LOADED, 21_000)));
 
-        // The second. The old release has a class of its own here, since this process would refuse to build any more of it.
+        // The second. The old release has a class of its own here, since this process would refuse to build any more of
+        // it.
         record Forgotten(String number, Status status, int weightKg) {}
         SharedMap<String, Forgotten> oldYard = share.map("slots", Forgotten.class);
         hawser.run(tx -> newYard.update(tx, "A-12", Update.set("owner", "Acme")));

@@ -30,7 +30,12 @@ class ChangedRecordsTest extends TwoProcesses {
     @Test
     void theFirstStepOfADeploymentRefusesNothingAndTheSecondLosesNothing() throws Exception {
         record First(String number) {}
-        record Second(String number, @Added int tier, @Added List<String> seals, @Added String owner, @Added String payer) {
+        record Second(
+                String number,
+                @Added int tier,
+                @Added List<String> seals,
+                @Added String owner,
+                @Added String payer) {
             Second {
                 owner = Objects.requireNonNullElse(owner, "Harborline");
                 payer = Objects.requireNonNullElse(payer, owner);
@@ -103,7 +108,10 @@ class ChangedRecordsTest extends TwoProcesses {
         try (Hawser stranger = cluster.connect();
                 Hawser partial = cluster.connect()) {
             List<Hawser> processes = List.of(us, stranger, partial);
-            List<Share> shares = List.of(yard, stranger.remote(yard.name()), partial.open(yard.name(), Range.of("slots"), Range.of("taken")));
+            List<Share> shares = List.of(
+                    yard,
+                    stranger.remote(yard.name()),
+                    partial.open(yard.name(), Range.of("slots"), Range.of("taken")));
             for (int i = 0; i < shares.size(); i++) {
                 Share share = shares.get(i);
                 SharedMap<Reordered, String> slots = share.map("slots", Reordered.class, String.class);
@@ -119,7 +127,8 @@ class ChangedRecordsTest extends TwoProcesses {
                 assertThatThrownBy(() -> stranger.fetch(slots::keys)).isInstanceOf(MappingException.class);
             }
         }
-        assertThatThrownBy(() -> yard.map("slots", Reordered.class, String.class).get(us.snapshot(), other))
+        assertThatThrownBy(
+                        () -> yard.map("slots", Reordered.class, String.class).get(us.snapshot(), other))
                 .isInstanceOf(MappingException.class);
     }
 
@@ -141,7 +150,8 @@ class ChangedRecordsTest extends TwoProcesses {
                         tx -> yard.map("slots", Slot.class, String.class).put(tx, new Slot("A", 1, 2), "X")))
                 .isInstanceOf(MappingException.class);
 
-        assertThat(yard.map("slots", Slot.class, String.class).values(us.snapshot())).containsExactly("X");
+        assertThat(yard.map("slots", Slot.class, String.class).values(us.snapshot()))
+                .containsExactly("X");
     }
 
     private static void assertFails(Hawser process, Consumer<Transaction> body, String... parts) {

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.hawser.Records;
 import dev.hawser.Hawser;
 import dev.hawser.MappingException;
 import dev.hawser.Range;
+import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
@@ -151,10 +151,14 @@ class EveryPathTest extends TwoProcesses {
             us.run(put);
 
             Throwable refusal = catchThrowable(() -> race(
-                    write.startsWith("put") ? put : tx -> writes().getOrDefault(write, it -> {}).accept(new Use(tx, yard, write)),
+                    write.startsWith("put")
+                            ? put
+                            : tx -> writes().getOrDefault(write, it -> {}).accept(new Use(tx, yard, write)),
                     tx -> newer.put(tx, key, exact)));
 
-            assertThat(refusal instanceof MappingException).as(write).isEqualTo(write.startsWith("put") || write.equals("set series"));
+            assertThat(refusal instanceof MappingException)
+                    .as(write)
+                    .isEqualTo(write.startsWith("put") || write.equals("set series"));
             assertThat(recordsIn(yard, write)).as(write).containsExactly(exact);
         }
     }

@@ -36,7 +36,12 @@ class NoFieldIsRemovedTest extends TwoProcesses {
 
     record Seal(String id, int state, @Nullable String secret) {}
 
-    record Box(String id, int state, Seal seal, List<Seal> used, @Nullable String secret) {}
+    record Box(
+            String id,
+            int state,
+            Seal seal,
+            List<Seal> used,
+            @Nullable String secret) {}
 
     private Random random = new Random(0);
     private String name = "";
@@ -54,14 +59,16 @@ class NoFieldIsRemovedTest extends TwoProcesses {
                 for (int edit = 0; edit < EDITS_PER_SEED; edit++) {
                     if (edit % 6 == 0) {
                         restock();
-                        programs = List.of(OldProgram.start(yard, name), OldProgram.start(stranger.remote(yard.name()), name));
+                        programs = List.of(
+                                OldProgram.start(yard, name), OldProgram.start(stranger.remote(yard.name()), name));
                     }
                     int process = random.nextInt(2);
                     edit(processes.get(process), programs.get(process), name + ", edit " + edit);
                 }
             }
         }
-        System.out.printf("%d edits, %d refused, %d of those in a race%n", SEEDS * EDITS_PER_SEED, refused, refusedInARace);
+        System.out.printf(
+                "%d edits, %d refused, %d of those in a race%n", SEEDS * EDITS_PER_SEED, refused, refusedInARace);
         assertThat(refused).isBetween(SEEDS * EDITS_PER_SEED / 10, SEEDS * EDITS_PER_SEED / 2);
         assertThat(refusedInARace).isGreaterThan(SEEDS);
     }
@@ -81,13 +88,17 @@ class NoFieldIsRemovedTest extends TwoProcesses {
                 steps.forEach(step -> program.accept(tx, step));
                 if (arrival != null && !hasRaced[0]) {
                     hasRaced[0] = true;
-                    CompletableFuture.supplyAsync(() -> them.runAsync(theirs -> bring(theirs, key, arrival))).join().join();
+                    CompletableFuture.supplyAsync(() -> them.runAsync(theirs -> bring(theirs, key, arrival)))
+                            .join()
+                            .join();
                     kept.addAll(drops ? Set.of() : secretsIn(Stream.of(arrival)));
                 }
                 return true;
             });
         } catch (MappingException refusal) {
-            assertThat(steps).as("%s: %s", where, refusal).anyMatch(step -> !OldProgram.SAFE.contains(step.get(0)) && !drops);
+            assertThat(steps)
+                    .as("%s: %s", where, refusal)
+                    .anyMatch(step -> !OldProgram.SAFE.contains(step.get(0)) && !drops);
             refused++;
             refusedInARace += hasRaced[0] ? 1 : 0;
         }
@@ -98,7 +109,8 @@ class NoFieldIsRemovedTest extends TwoProcesses {
         int kind = random.nextInt(10);
         List<List<String>> steps = new ArrayList<>();
         for (int left = kind == 0 ? 1 : 1 + random.nextInt(2); left > 0; left--) {
-            List<String> edits = kind == 0 ? OldProgram.DROPPING : random.nextBoolean() ? OldProgram.SAFE : OldProgram.RISKY;
+            List<String> edits =
+                    kind == 0 ? OldProgram.DROPPING : random.nextBoolean() ? OldProgram.SAFE : OldProgram.RISKY;
             steps.add(List.of(pick(edits), pick(KEYS), pick(KEYS)));
         }
         return steps;
@@ -111,7 +123,8 @@ class NoFieldIsRemovedTest extends TwoProcesses {
     }
 
     private void restock() throws Exception {
-        List<Box> arrivals = Stream.generate(() -> box(8)).limit(KEYS.size() + 1).toList();
+        List<Box> arrivals =
+                Stream.generate(() -> box(8)).limit(KEYS.size() + 1).toList();
         String id = pick(KEYS);
         them.run(tx -> {
             for (int i = 1; i < KEYS.size(); i++) {
@@ -133,7 +146,8 @@ class NoFieldIsRemovedTest extends TwoProcesses {
     }
 
     private static Set<String> secretsIn(Stream<Box> boxes) {
-        return boxes.flatMap(box -> Stream.concat(Stream.of(new Seal(box.id(), 0, box.secret()), box.seal()), box.used().stream()))
+        return boxes.flatMap(box ->
+                        Stream.concat(Stream.of(new Seal(box.id(), 0, box.secret()), box.seal()), box.used().stream()))
                 .filter(record -> {
                     assertThat(record.secret()).as(record.id()).isEqualTo(secretOf(record.id()));
                     return record.secret() != null;

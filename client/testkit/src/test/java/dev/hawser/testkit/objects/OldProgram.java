@@ -20,7 +20,17 @@ public final class OldProgram implements BiConsumer<Transaction, List<String>> {
 
     /** These are refused wherever they would remove a secret. */
     static final List<String> RISKY = List.of(
-            "delete", "put", "putNew", "rebuild", "copy", "setSeal", "dropSeal", "poll", "pollInto", "remove", "replace");
+            "delete",
+            "put",
+            "putNew",
+            "rebuild",
+            "copy",
+            "setSeal",
+            "dropSeal",
+            "poll",
+            "pollInto",
+            "remove",
+            "replace");
 
     /** These may remove the secrets of the map's first key. */
     static final List<String> DROPPING = List.of("overwrite", "discard");
@@ -95,7 +105,8 @@ public final class OldProgram implements BiConsumer<Transaction, List<String>> {
             case "with" -> map.put(tx, key, Records.with(box, "state", box.state() + 1));
             case "withSeal" -> map.put(tx, key, Records.with(box, "seal", Records.with(box.seal(), "state", 1)));
             case "dropSeal" -> map.put(tx, key, Records.with(box, "used", List.of()));
-            case "rebuild" -> map.put(tx, other, new Box(box.id(), 1, new Seal(box.seal().id(), 1), box.used()));
+            case "rebuild" ->
+                map.put(tx, other, new Box(box.id(), 1, new Seal(box.seal().id(), 1), box.used()));
             case "copy" -> map.put(tx, other, box);
             case "replace" -> list.replace(tx, other, box);
             case "toQueue" -> {

@@ -115,7 +115,8 @@ class RandomEditsTest {
                     older.edit(choices);
                     newer.edit(choices);
                 } catch (MappingException refusal) {
-                    assertThat(older.mayBeRefused() || String.valueOf(refusal.getMessage()).contains("transaction removes"))
+                    assertThat(older.mayBeRefused()
+                                    || String.valueOf(refusal.getMessage()).contains("transaction removes"))
                             .as("%s: %s", where, refusal)
                             .isTrue();
                     refused++;

@@ -3,22 +3,22 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.function.BiConsumer;
-import dev.hawser.SharedList;
-import dev.hawser.SharedQueue;
-import dev.hawser.Hawser;
-import java.util.Objects;
 import dev.hawser.AbortReason;
 import dev.hawser.DroppedFields;
+import dev.hawser.Hawser;
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
 import dev.hawser.Records;
 import dev.hawser.Share;
+import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,7 +90,8 @@ class UnknownFieldsTest extends TwoProcesses {
         us.run(tx -> yard.queue("gate", OldBox.class).append(tx, older(yard).require(tx, "a")));
         assertRefused(tx -> yard.queue("gate", OldBox.class).take(tx));
         OldBox taken = us.transact(tx -> {
-            OldBox head = Objects.requireNonNull(yard.queue("gate", OldBox.class).peek(tx));
+            OldBox head =
+                    Objects.requireNonNull(yard.queue("gate", OldBox.class).peek(tx));
             yard.queue("gate", OldBox.class).discard(tx);
             return head;
         });
@@ -168,12 +169,14 @@ class UnknownFieldsTest extends TwoProcesses {
             assertMeets(us, yard, new First("X", 1), (tx, slots) -> slots.discard(tx, "a"));
             assertMeets(us, yard, new Second("X", 1), (tx, slots) -> slots.overwrite(tx, "a", new Second("Z", 1)));
             assertMeets(stranger, remote, new Third("X", 1), (tx, slots) -> slots.discard(tx, "a"));
-            assertMeets(stranger, remote, new Fourth("X", 1), (tx, slots) -> slots.overwrite(tx, "a", new Fourth("Z", 1)));
+            assertMeets(
+                    stranger, remote, new Fourth("X", 1), (tx, slots) -> slots.overwrite(tx, "a", new Fourth("Z", 1)));
         }
     }
 
     @SuppressWarnings("unchecked")
-    private <T> void assertMeets(Hawser process, Share share, T copy, BiConsumer<Transaction, SharedMap<String, T>> drop) throws Exception {
+    private <T> void assertMeets(
+            Hawser process, Share share, T copy, BiConsumer<Transaction, SharedMap<String, T>> drop) throws Exception {
         SharedMap<String, T> slots = share.map("slots", (Class<T>) copy.getClass());
         process.run(tx -> newer(share).put(tx, "a", X));
 
@@ -185,7 +188,8 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void aPolledJobIsStoredAgainAndEachCopyExcusesOneRemoval() throws Exception {
         SharedQueue<OldBox> gate = yard.queue("gate", OldBox.class);
-        us.run(tx -> List.of(X, X).forEach(box -> yard.queue("gate", NewBox.class).append(tx, box)));
+        us.run(tx ->
+                List.of(X, X).forEach(box -> yard.queue("gate", NewBox.class).append(tx, box)));
 
         assertRefused(tx -> {
             gate.take(tx);
@@ -237,7 +241,9 @@ class UnknownFieldsTest extends TwoProcesses {
     @Test
     void overwriteAndDiscardConflictWithNothing() {
         assertNoConflict(tx -> older(yard).discard(tx, "b"), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
-        assertNoConflict(tx -> older(yard).overwrite(tx, "b", new OldBox("Z", 7)), tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
+        assertNoConflict(
+                tx -> older(yard).overwrite(tx, "b", new OldBox("Z", 7)),
+                tx -> newer(yard).put(tx, "b", HAZARDOUS_Y));
     }
 
     @ParameterizedTest
@@ -264,7 +270,9 @@ class UnknownFieldsTest extends TwoProcesses {
         SharedList<NewBox> plan = yard.list("plan", NewBox.class);
         us.run(tx -> plan.append(tx, "1", Y));
 
-        assertThatThrownBy(() -> race(tx -> yard.list("plan", OldBox.class).remove(tx, "1"), tx -> plan.replace(tx, "1", HAZARDOUS_Y)))
+        assertThatThrownBy(() -> race(
+                        tx -> yard.list("plan", OldBox.class).remove(tx, "1"),
+                        tx -> plan.replace(tx, "1", HAZARDOUS_Y)))
                 .hasMessageContaining("hazmat");
 
         assertThat(plan.values(us.snapshot())).containsExactly(HAZARDOUS_Y);

@@ -3,8 +3,8 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.Expression;
 import dev.hawser.AbortReason;
+import dev.hawser.Expression;
 import dev.hawser.Hawser;
 import dev.hawser.MappingException;
 import dev.hawser.Share;
@@ -34,11 +34,15 @@ class UpdateTrialTest extends TwoProcesses {
     @Test
     void whatTheConstructorRejectsIsNotStored() throws Exception {
         try (Hawser stranger = cluster.connect()) {
-            for (Update update : List.of(Update.set("from", -1), Update.add("from", 5), Update.add("to", -5).returning("to"))) {
+            for (Update update : List.of(
+                    Update.set("from", -1),
+                    Update.add("from", 5),
+                    Update.add("to", -5).returning("to"))) {
                 assertThatThrownBy(() -> us.run(tx -> windows(yard).update(tx, "a", update)))
                         .isInstanceOf(MappingException.class)
                         .hasMessageContainingAll("windows/a", "no window");
-                assertThatThrownBy(() -> stranger.run(tx -> windows(stranger.remote(yard.name())).update(tx, "a", update)))
+                assertThatThrownBy(() -> stranger.run(
+                                tx -> windows(stranger.remote(yard.name())).update(tx, "a", update)))
                         .isInstanceOf(MappingException.class);
             }
         }
@@ -76,7 +80,8 @@ class UpdateTrialTest extends TwoProcesses {
         for (Update update : List.of(
                 Update.set("from", 5).onlyIf("to", 9),
                 Update.add("from", -5).onlyIf(Expression.field("from").atLeast(5)))) {
-            assertAborted(us.runAsync(tx -> windows(yard).update(tx, "a", update)).join(), AbortReason.GUARD_FAILED);
+            assertAborted(
+                    us.runAsync(tx -> windows(yard).update(tx, "a", update)).join(), AbortReason.GUARD_FAILED);
         }
     }
 

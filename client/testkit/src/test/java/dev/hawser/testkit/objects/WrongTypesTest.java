@@ -3,10 +3,10 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.SharedList;
 import dev.hawser.AbortReason;
 import dev.hawser.Index;
 import dev.hawser.MappingException;
+import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
 import dev.hawser.Transaction;

@@ -2,9 +2,9 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.Records;
 import dev.hawser.MappingException;
 import dev.hawser.Outcome;
+import dev.hawser.Records;
 import dev.hawser.Ref;
 import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
@@ -279,7 +279,9 @@ class RemoteShareTest {
         story.passMillis(2_000);
 
         for (int gap : List.of(1, 5, 29)) {
-            run(stranger, tx -> IntStream.range(0, 100).forEach(i -> rough.update(tx, i * gap, Update.set("depth", 0.1f))));
+            run(
+                    stranger,
+                    tx -> IntStream.range(0, 100).forEach(i -> rough.update(tx, i * gap, Update.set("depth", 0.1f))));
         }
 
         assertThat(this.<List<Exact>>commit(owner, exact::values))
@@ -301,7 +303,8 @@ class RemoteShareTest {
             return false;
         });
 
-        assertThat(failureOf(tx -> IntStream.range(0, 2_000).forEach(i -> rough.put(tx, 10 * i, Records.asNew(new Rough(10 * i, 0.1f))))))
+        assertThat(failureOf(tx -> IntStream.range(0, 2_000)
+                        .forEach(i -> rough.put(tx, 10 * i, Records.asNew(new Rough(10 * i, 0.1f))))))
                 .hasMessageContaining("use double");
 
         assertThat(fetches.get()).isBetween(1, 16);
