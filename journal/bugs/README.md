@@ -32,6 +32,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a merge and a growth, a store that is down leaves with the merged group's history](a-former-holder-that-is-down-leaves-with-the-history.md) | a review | lost data | fixed |
 | [A nearly full disk gives up history that a consumer has not read](a-full-disk-drops-unread-history.md) | K13 | lost data | fixed |
 | [A hung disk raises the term until the group counts as forced](a-hung-disk-passes-for-a-force.md) | none | lost data | fixed |
+| [A Java program removed a record of a type that it lacks without a word](a-java-delete-drops-an-unknown-choice.md) | 61 | lost data | fixed |
 | [A job is taken unseen, in TypeScript](a-job-is-taken-unseen-in-typescript.md) | none | lost data | fixed |
 | [A copy by JSON into an empty collection turns an instant into text](a-json-copy-into-an-empty-collection-changes-types.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
@@ -42,7 +43,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a recovery with a loss, full stores drop history that a consumer has not read](a-lossy-recovery-drops-unread-history-on-a-full-disk.md) | a-lossy-recovery-drops-unread-history-on-a-full-disk | lost data | fixed |
 | [A recovery with a loss keeps only one store's history](a-lossy-recovery-keeps-only-one-stores-history.md) | a review | lost data | fixed |
 | [A missing checkpoint makes a server destroy the sound log after it](a-missing-checkpoint-destroys-the-log.md) | R8 | lost data | fixed |
-| [A record that is moved in two transactions loses its unknown fields](a-move-in-two-transactions-loses-unknown-fields.md) | K7 | lost data | partly fixed |
+| [A record that is moved in two transactions loses its unknown fields](a-move-in-two-transactions-loses-unknown-fields.md) | K7 | lost data | fixed |
 | [A live holder loses its lease if the directory goes down while its share moves](a-move-without-the-directory-ends-a-lease.md) | none | lost data | fixed |
 | [`hawser delete` deletes other shares if the name starts with an @](a-name-with-an-at-deletes-other-shares.md) | none | lost data | fixed |
 | [A continuous backup whose new token lacks the admin right drops all consumers](a-narrowed-token-empties-a-backups-consumers.md) | a-narrowed-token-empties-a-backups-consumers, an-operators-session-outlives-its-admin-right | lost data | fixed |
@@ -195,7 +196,9 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
+| [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
+| [A key whose components were reordered read another entry](a-reordered-key-reads-another-slot.md) | 61 | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore leaves out an application's consumer that is named like a backup's](a-restore-drops-a-consumer-for-its-name.md) | a-restore-drops-a-consumer-named-like-a-backup | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
@@ -245,12 +248,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import gives a lease back to a holder that was fenced](an-import-revives-an-ended-lease.md) | none | wrong answer | fixed |
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
+| [A local index said that a container was nowhere if it could not read it](an-index-overlooks-unreadable-objects.md) | 61 | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
 | [A client of 0.4.0 misreads a doubt over very many shares](an-old-client-misreads-a-wide-doubt.md) | none | wrong answer | fixed |
 | [An open takes the answer to an earlier one, in TypeScript](an-open-after-a-timeout-in-typescript.md) | S9 | wrong answer | fixed |
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
 | [An import that another has overtaken mixes two queues](an-overtaken-import-mixes-two-queues.md) | none | wrong answer | fixed |
+| [An update stored what the record's constructor rejects](an-update-stores-what-nobody-can-read.md) | 61 | wrong answer | fixed |
 | [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
