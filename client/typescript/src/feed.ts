@@ -138,7 +138,6 @@ export class Feed implements AsyncIterable<FeedBatch> {
     return named;
   }
 
-  /** A gateway of version 8 sends a page instead, and names no commit. */
   async #name(after: HistoryPosition): Promise<string> {
     const { pattern } = this.#consumer;
     const reply = await this.#requests.ask({ kind: 'readFeed', pattern, after, maxBytes: 0 }, this.#deadlineMs);

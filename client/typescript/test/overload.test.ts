@@ -368,12 +368,8 @@ test('a process that is held back refuses the calls that a slow gateway could no
   expect(cluster.count('unknown')).toBe(0);
 });
 
-test.each([
-  [8, 0],
-  [9, 1],
-])('a gateway of version %i is told %i times how long an unanswered attempt may wait', async (version, times) => {
+test('a gateway is told once how long an unanswered attempt may wait', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
-  await gateway.switchTo(version);
   void hawser.tryTransact((tx) => yard.put(tx, 'A1', 'x'));
 
   await vi.advanceTimersByTimeAsync(700);
@@ -381,5 +377,5 @@ test.each([
   await gateway.pulse();
   await vi.advanceTimersByTimeAsync(900);
 
-  expect(gateway.sent('timeLeft').map(({ micros }) => Math.round(micros / 1e6))).toEqual(Array(times).fill(9));
+  expect(gateway.sent('timeLeft').map(({ micros }) => Math.round(micros / 1e6))).toEqual([9]);
 });

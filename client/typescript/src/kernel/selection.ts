@@ -8,7 +8,6 @@ export interface Selection extends KeyRange {
   readonly keys?: readonly Key[];
 }
 
-export const FIRST_VERSION_WITH_KEYS = 9;
 export const MAX_KEYS = 1_000;
 
 export const allOf = (span: Span): Selection => ({

@@ -1,7 +1,7 @@
 import { after } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
-import { allOf, FIRST_VERSION_WITH_KEYS, type Selection } from '../kernel/selection.js';
+import { allOf, type Selection } from '../kernel/selection.js';
 import { entryOf } from '../kernel/maps.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -37,16 +37,10 @@ const labelOfNeed = ({ share, selection: { from, to, limit, backwards } }: Need)
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
-  /** Whether a gateway has said that the cluster reads a selection of keys. */
-  mayNameKeys = false;
   readonly #places = new Map<string, Place>();
   readonly #pings = new Map<string, Promise<Response>>();
 
   constructor(private readonly requests: Requests) {}
-
-  onVersion(version: number): void {
-    this.mayNameKeys ||= version >= FIRST_VERSION_WITH_KEYS;
-  }
 
   /** Finds the share that has the name now. */
   async find(name: string, timeoutMs: number): Promise<ShareIdentity> {

@@ -44,17 +44,12 @@ export class Glimpses {
     return this.#found.get(labelOf(need));
   }
 
-  /**
-   * One fetch names a batch of keys, and those that its answer has not reached are split into smaller batches. A cluster of 0.4.0 is asked
-   * for the range of each batch instead.
-   */
+  /** One fetch names a batch of keys, and those that its answer has not reached are split into smaller batches. */
   async fetch(fetcher: Fetcher, needs: readonly Need[], untilMs: number): Promise<void> {
     const look: Look = (need, latest = true) => lookAt(fetcher, need, latest ? this.snapshotTime : 0, latest, untilMs);
-    const { mayNameKeys } = fetcher;
-    const batchesOf = (sorted: Need[], reach: number) => split(sorted, mayNameKeys ? reach : 1);
     const unsent = [
       ...needs.filter(isSample).map((need) => [need]),
-      ...byCollection(needs).flatMap((sorted) => batchesOf(sorted, MAX_KEYS)),
+      ...byCollection(needs).flatMap((sorted) => split(sorted, MAX_KEYS)),
     ];
     for (let next = 0; next < unsent.length;) {
       const round: Need[][] = [];
@@ -65,18 +60,18 @@ export class Glimpses {
       await Promise.all(
         round.map(async (batch) => {
           if (isSample(batch[0]!)) return void this.#found.set(labelOf(batch[0]!), await sampleFor(batch[0]!, look));
-          const rest = await this.#fetchKeys(batch, look, mayNameKeys);
-          unsent.push(...batchesOf(rest, batch.length - rest.length));
+          const rest = await this.#fetchKeys(batch, look);
+          unsent.push(...split(rest, batch.length - rest.length));
         }),
       );
     }
   }
 
   /** Returns the needs that the answer has not reached. */
-  async #fetchKeys(batch: Need[], look: Look, mayNameKeys: boolean): Promise<Need[]> {
+  async #fetchKeys(batch: Need[], look: Look): Promise<Need[]> {
     const { share, selection } = batch[0]!;
     const limit = batch.length === 1 ? 1 : OBJECTS_PER_KEY * batch.length;
-    const named = mayNameKeys && batch.length > 1 && { keys: batch.map(keyOf) };
+    const named = batch.length > 1 && { keys: batch.map(keyOf) };
     const { entries, end } = await look({
       share,
       selection: { ...selection, to: batch.at(-1)!.selection.to, limit, ...named },

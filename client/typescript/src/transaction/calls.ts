@@ -72,7 +72,6 @@ export class Calls implements CallContext {
 
   onVersion(version: number): void {
     this.version = version;
-    this.fetcher.onVersion(version);
   }
 
   async run<T>(

@@ -17,8 +17,6 @@ const MAX_ATTEMPT_ITEMS = 250_000;
 const RESEND_MS = 2_000;
 /** Nearly every attempt is answered within this part of its time, and so never needs to name its deadline. */
 const QUIET_PART = 10;
-const FIRST_VERSION_WITH_TIME_LEFT = 9;
-
 export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 
 /** Gets one attempt answered, by sending the very same bytes again until it is. */
@@ -97,8 +95,7 @@ export class Delivery {
   tellTimeLeftIfDue(leftMs: number): void {
     const waitedMs = this.#lastSentAt?.elapsedMs() ?? 0;
     const isDue = !this.#hasToldTimeLeft && waitedMs * QUIET_PART > waitedMs + leftMs;
-    if (!isDue || this.answer || this.calls.version < FIRST_VERSION_WITH_TIME_LEFT || !this.calls.connection.isUp)
-      return;
+    if (!isDue || this.answer || !this.calls.connection.isUp) return;
     this.#hasToldTimeLeft = true;
     const { id, number } = this.attempt;
     this.calls.connection.send({ kind: 'timeLeft', id, number, micros: Math.max(0, Math.floor(leftMs * 1000)) });

@@ -8,7 +8,7 @@ import type { ShareIdentity } from '../view/share-identity.js';
 import { Results } from '../compute/results.js';
 import type { Snapshot } from '../view/snapshot.js';
 import type { ReadContext } from '../view/read-context.js';
-import { FIRST_VERSION_WITH_SAMPLED_TYPES, type Part } from '../wire/attempt.js';
+import type { Part } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { OtherForms } from './other-forms.js';
 import { Edits } from './edits.js';
@@ -178,7 +178,7 @@ export class Draft extends TrackedReads implements Transaction {
 
   /** Adds what the leader needs to judge blind writes, as far as this version of the protocol has it. */
   withDeclarations(part: Part, version: number): Part {
-    const typed = version >= FIRST_VERSION_WITH_SAMPLED_TYPES ? this.edits.withSampledTypes(part) : part;
+    const typed = this.edits.withSampledTypes(part);
     return this.unknownFields.withGuards(typed, version);
   }
 

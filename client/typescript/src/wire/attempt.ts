@@ -15,7 +15,6 @@ export type Guard =
   /** No object breaks it. It is a conflict if a write would remove a field outside this tree, which has been stored since the snapshot. */
   | { kind: 'onlyKnownFields'; key: Key; tree: Uint8Array };
 
-export const FIRST_VERSION_WITH_SAMPLED_TYPES = 10;
 export const FIRST_VERSION_WITH_KNOWN_FIELDS = 11;
 
 /** What an attempt did in one share. */

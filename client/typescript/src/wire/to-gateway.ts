@@ -8,7 +8,7 @@ import { type TransactionId, writeId } from './id.js';
 import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
 /** The oldest version that this client speaks, and the newest. */
-export const VERSION = 8;
+export const VERSION = 10;
 export const NEWEST_VERSION = 11;
 
 /** The messages that get one reply, without the number that pairs them with it. */

@@ -176,8 +176,12 @@ export function readSent(input: Reader) {
       const acknowledgement = first ? { heardThrough: input.varint() } : { delivered: readDelivered(input) };
       const parts = input.list(() => {
         const [share, reads] = [input.varint(), input.list(readSpan)];
-        expect(input.varint(), 'guards').toBe(0);
-        return { share, reads, guards: [], writes: input.list(readChange) };
+        const guards = input.list(() => {
+          expect(input.byte(), 'the kind of a guard that only declares types').toBe(231);
+          const [key, from, to] = [input.key(), input.key(), input.key()];
+          return { kind: 'sampledTypes', key, range: { from, to }, types: input.bytes() } as const;
+        });
+        return { share, reads, guards, writes: input.list(readChange) };
       });
       return {
         kind: 'submit',

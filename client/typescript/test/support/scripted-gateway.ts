@@ -262,10 +262,6 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(71).varint(bytes));
   }
 
-  switchTo(version: number): Promise<void> {
-    return this.#say(new Writer().byte(173).varint(version));
-  }
-
   holdBack(): Promise<void> {
     return this.#say(new Writer().byte(62));
   }

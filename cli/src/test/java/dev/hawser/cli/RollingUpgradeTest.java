@@ -19,11 +19,15 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +76,64 @@ class RollingUpgradeTest {
         }
     }
 
+    @Test
+    void aClusterThatHasNotSwitchedRefusesTheReleaseAfterNextUnlessAllItsServersStop() throws Exception {
+        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).jvmOptions("-Xbootclasspath/a:" + installed))) {
+            try (var client = Hawser.connect(cluster.addresses())) {
+                var lifts = client.create("yard").counter("lifts");
+                client.run(tx -> lifts.add(tx, 7));
+            }
+            installNextRelease();
+            for (int id : List.of(2, 3)) {
+                cluster.server(id).stop();
+                cluster.server(id).start();
+                cluster.server(id).awaitReady();
+            }
+            ServerProcess last = cluster.server(1);
+            last.stop();
+            Map<Path, ByteBuffer> before = filesIn(last.dataFolder());
+            install("CLUSTER", "$2 + 1, $2 + 2");
+
+            assertRefused(last);
+            assertThat(filesIn(last.dataFolder())).isEqualTo(before);
+
+            Path keptAside = Files.move(last.dataFolder(), last.dataFolder().resolveSibling("aside"));
+            Files.createDirectory(last.dataFolder());
+            assertRefused(last);
+            // A store makes its empty log before it has heard of any cluster.
+            assertThat(filesIn(last.dataFolder()).keySet()).allMatch(file -> file.endsWith("log-extent"));
+            Folders.delete(last.dataFolder());
+            Files.move(keptAside, last.dataFolder());
+
+            cluster.server(2).stop();
+            cluster.server(3).stop();
+            cluster.startAll();
+            try (var client = Hawser.connect(cluster.addresses())) {
+                new Operator(client).await(status -> status.version() == NEXT + 1, Duration.ofMinutes(1), doing -> {});
+                var lifts = client.open("yard").counter("lifts");
+                assertThat(client.<Long>transact(lifts::get)).isEqualTo(7);
+            }
+        }
+    }
+
+    private static void assertRefused(ServerProcess server) {
+        assertThatThrownBy(() -> {
+                    server.start();
+                    server.awaitReady();
+                })
+                .hasMessageContainingAll("still speaks version " + Versions.CLUSTER.newest(), "Upgrading");
+    }
+
+    private static Map<Path, ByteBuffer> filesIn(Path folder) throws IOException {
+        Map<Path, ByteBuffer> contents = new TreeMap<>();
+        try (Stream<Path> files = Files.list(folder)) {
+            for (Path file : files.filter(each -> !each.endsWith("lock")).toList()) {
+                contents.put(file, ByteBuffer.wrap(Files.readAllBytes(file)));
+            }
+        }
+        return contents;
+    }
+
     private static void restart(ServerProcess server, Tellers tellers) {
         server.stop();
         server.start();
@@ -80,9 +142,14 @@ class RollingUpgradeTest {
     }
 
     private void installNextRelease() throws IOException {
-        String raised = Pattern.compile("new Versions\\(\\d+, (\\d+)\\)")
+        install("CLIENT|CLUSTER", "$2, $2 + 1");
+    }
+
+    /** Replaces the ranges that have these names. {@code $2} stands for this release's newest version. */
+    private void install(String names, String range) throws IOException {
+        String raised = Pattern.compile("(" + names + ") = new Versions\\(\\d+, (\\d+)\\)")
                 .matcher(Files.readString(VERSIONS))
-                .replaceAll("new Versions($1, $1 + 1)");
+                .replaceAll("$1 = new Versions(" + range + ")");
         Path source = Files.writeString(installed.resolve("Versions.java"), raised);
         String[] arguments = {"-proc:none", "--release", "17", "-d", installed.toString(), source.toString()};
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments))

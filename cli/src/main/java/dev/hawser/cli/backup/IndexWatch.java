@@ -15,7 +15,6 @@ final class IndexWatch {
     private static final String NO_NAME = "*";
 
     private final Hawser hawser;
-    private final boolean hasChronicle;
     private long chronicledThrough = Long.MAX_VALUE;
     private List<IndexDefinition> indexes;
     private OptionalLong changeFoundAtNanos = OptionalLong.empty();
@@ -24,7 +23,6 @@ final class IndexWatch {
         this.hawser = hawser;
         // Unlike an operator's command, this waits out a directory that is without a leader.
         hawser.list(NO_NAME);
-        hasChronicle = Copies.statusOf(hawser).version() >= Chronicle.FIRST_VERSION;
         readOn();
         indexes = Copies.indexesIn(hawser);
     }
@@ -50,9 +48,8 @@ final class IndexWatch {
     }
 
     private Chronicle readOn() {
-        Chronicle part = hasChronicle
-                ? Json.read(hawser.admin("chronicle", Json.write(Order.forTime(chronicledThrough))), Chronicle.class)
-                : Chronicle.NONE;
+        Chronicle part =
+                Json.read(hawser.admin("chronicle", Json.write(Order.forTime(chronicledThrough))), Chronicle.class);
         chronicledThrough = part.through().time();
         return part;
     }

@@ -23,7 +23,6 @@ import dev.hawser.client.view.Trail;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
 import dev.hawser.client.watch.Watchers;
-import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Loop;
@@ -84,8 +83,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
                 new Outages(loop, connection, views, openings, settings.tuning().staleViewMicros());
         questions = new Questions(settings, loop, inbox, connection, requests, openings, views);
         leases = new Leases(loop, inbox, connection::send, questions.fetchSender(0), ids::newToken);
-        fetcher = new Fetcher(
-                questions::fetchSender, mayBlock, () -> connection.speaks(Selection.FIRST_VERSION_WITH_KEYS));
+        fetcher = new Fetcher(questions::fetchSender, mayBlock);
         calls = new Calls(settings.tuning(), loop, connection, shortcuts, views, ids, requests, fetcher, completions);
         bodies = new Bodies(settings, loop, inbox, completions, wakeups, views, ids, calls);
     }
@@ -239,7 +237,6 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             calls.onHoldBack();
         } else if (message instanceof ToProcess.Switched switched) {
             connection.onSwitched(switched.version());
-            views.onSwitched();
         } else if (message instanceof ToProcess.CommitLimit limit) {
             calls.onCommitLimit(limit.bytes());
         } else if (message instanceof ToProcess.HotKey hint) {

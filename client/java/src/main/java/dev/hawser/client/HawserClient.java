@@ -82,8 +82,7 @@ public final class HawserClient implements Hawser {
         this.mayBlock = mayBlock;
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
-        feeds = new Feeds(
-                loop, engine.questions::ask, engine.questions.fetchSender(0), engine.connection::speaks, this::await);
+        feeds = new Feeds(loop, engine.questions::ask, engine.questions.fetchSender(0), this::await);
         engine.inbox.post(engine.connection::start);
     }
 

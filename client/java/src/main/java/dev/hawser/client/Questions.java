@@ -181,9 +181,9 @@ final class Questions {
                         found.hits().stream().<Match>map(StoredMatch::new).toList());
     }
 
-    /** Takes one or two forms. Answers of several moments cannot be joined, so a cluster of 0.4.0 gives those of the first that has any. */
+    /** Takes one or two forms. Answers of several moments cannot be joined, so two that are too large for one request give those of the first that has any. */
     CompletableFuture<List<Match>> lookUpAny(String index, List<byte[]> forms) {
-        if (forms.size() == 2 && connection.speaks(SoughtValues.FIRST_VERSION_WITH_TWO)) {
+        if (forms.size() == 2) {
             byte[] both = SoughtValues.either(forms.get(0), forms.get(1));
             if (both.length <= Fields.MAX_OBJECT_BYTES) {
                 return lookUp(index, both);

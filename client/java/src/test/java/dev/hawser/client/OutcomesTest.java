@@ -528,18 +528,13 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
-    void typesAreDeclaredOnlyOnceTheClusterCanReadThat() {
+    void theTypesThatABodyDeclaresGoWithItsAttempt() {
         var declaration = new Guard.FloatField(Key.of("slots"), "grams");
         Consumer<Transaction> body = tx -> {
             Raw.writer(tx, "yard").declare(declaration);
             write(tx, "yard", tx.id().toString(), "full");
         };
         var unused = client.runAsync(body);
-        assertThat(submitted().parts().get(0).guards()).isEmpty();
-
-        gateway.send(new ToProcess.Switched(Guard.Declaration.FIRST_VERSION));
-
-        unused = client.runAsync(body);
         assertThat(submitted().parts().get(0).guards()).containsExactly(declaration);
     }
 

@@ -34,7 +34,6 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     private final NettyLoop loop;
     private final Outbox outbox;
-    private final Framing framing;
     private @Nullable Listener listener;
     private @Nullable Channel channel;
     private @Nullable LongConsumer onUnsentBytes;
@@ -46,7 +45,6 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
 
     public NettyLink(NettyLoop loop, Framing framing) {
         this.loop = loop;
-        this.framing = framing;
         this.outbox = new Outbox(loop::executeFlush, framing, this::afterFlush);
     }
 
@@ -102,11 +100,6 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         return channel != null && channel.remoteAddress() instanceof InetSocketAddress address
                 ? NetUtil.toSocketAddressString(address)
                 : Link.super.remoteAddress();
-    }
-
-    @Override
-    public boolean isWebSocket() {
-        return framing == Framing.NONE;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.hawser.server;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -40,6 +41,9 @@ final class Membership {
                     "The cluster has switched to version %d, and server %d speaks %s. Install the other servers' release"
                             .formatted(directory.releases().version(), self.id(), world.versions()));
         }
+        if (world.versions().hasLeft(directory.releases().version()) && !world.keepToOwnRelease()) {
+            world.halt(whyTooOld(directory, self.id(), world.versions()));
+        }
         Layout before = announced;
         Layout layout = directory.layout();
         announced = layout;
@@ -57,6 +61,13 @@ final class Membership {
                     "Server {} has been removed from the cluster. To use this machine again, give it a new id and an empty data folder",
                     self.id());
         }
+    }
+
+    static String whyTooOld(Directory directory, int server, Versions spoken) {
+        return ("The cluster still speaks version %d and has servers of an earlier release, and server %d speaks %s. Its data folder is"
+                        + " as it was. First give all servers the release before this one, until 'hawser status' names none that awaits"
+                        + " it. Or stop all servers, and start them all on this release. See 'Upgrading' in docs/operations.md")
+                .formatted(directory.releases().version(), server, spoken);
     }
 
     /** Registers this server if it is new, or its address, roles, zone or release have changed. */

@@ -266,6 +266,12 @@ public final class Server {
         if (saved != null) {
             PastForces.requireFinished(world.disk().list(), saved);
         }
+        if (saved != null && world.versions().hasLeft(saved.releases().version())) {
+            if (file.isFromOlderWire() && world.findsOlderRelease(saved.layout())) {
+                world.halt(Membership.whyTooOld(saved, settings.self().id(), world.versions()));
+            }
+            var unused = world.keepToOwnRelease();
+        }
         FolderLabel label = FolderLabel.read(world.disk());
         long cluster = saved != null ? saved.cluster() : label != null ? label.cluster() : 0;
         if (cluster != 0) {
@@ -408,7 +414,7 @@ public final class Server {
             merger.tick(replicas.leadsDirectory());
             strays.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
-            keepingUp.tick(replicas.statuses(), catalog.clusterVersion());
+            keepingUp.tick(replicas.statuses());
         }
         if (gateway != null) {
             gateway.hear(catalog.gatewayLoads());

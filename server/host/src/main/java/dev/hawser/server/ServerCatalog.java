@@ -4,6 +4,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
@@ -112,7 +113,7 @@ final class ServerCatalog implements Catalog {
     @Override
     public int clusterVersion() {
         Directory directory = control.copy().latest();
-        return directory == null ? 0 : directory.releases().version();
+        return directory == null ? 0 : Math.max(directory.releases().version(), Versions.CLUSTER.oldest());
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Usage;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.meters.Meters;
 
 /** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
@@ -25,6 +26,16 @@ public interface World {
 
     /** Tells the mesh where a server is. Any loop may call it. */
     void locate(int server, String address);
+
+    /** Asks the other members, and tells whether any that answers runs an earlier release. It blocks. */
+    default boolean findsOlderRelease(Layout layout) {
+        return false;
+    }
+
+    /** From now on talks to no server of an earlier release. Returns false if it has already done so. */
+    default boolean keepToOwnRelease() {
+        return true;
+    }
 
     /** Returns the cluster's versions that this server's release speaks. */
     default Versions versions() {

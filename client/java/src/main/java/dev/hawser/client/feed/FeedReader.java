@@ -152,7 +152,7 @@ public final class FeedReader implements Feed {
         return isUnnamed ? feeds.waiter().await(this::namedPosition) : positions.format(delivered);
     }
 
-    /** Returns the position so that it names the last commit before it. A gateway of version 8 sends a page instead, and names none. */
+    /** Returns the position so that it names the last commit before it. */
     public CompletableFuture<String> namedPosition() {
         HistoryPosition bare = delivered;
         return feeds.asker()

@@ -21,12 +21,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
-public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate speaks, Waiter waiter) {
+public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waiter) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
 
@@ -127,12 +126,10 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate
         return findTime(micros).thenCompose(this::requireRetained).thenApply(ToProcess.TimeFound.class::cast);
     }
 
-    /** Finds how far to read for all commits up to a cluster time, so as to meet the gap of a recovery that may have lost some. A gateway must have answered before. */
+    /** Finds how far to read for all commits up to a cluster time, so as to meet the gap of a recovery that may have lost some. */
     CompletableFuture<Long> findEnd(long time) {
-        return speaks.test(ToGateway.FindEnd.FIRST_VERSION)
-                ? asker.ask(number -> new ToGateway.FindEnd(number, time), ToProcess.TimeFound.class)
-                        .thenApply(ToProcess.TimeFound::time)
-                : CompletableFuture.completedFuture(time);
+        return asker.ask(number -> new ToGateway.FindEnd(number, time), ToProcess.TimeFound.class)
+                .thenApply(ToProcess.TimeFound::time);
     }
 
     static long microsOf(Instant timeOfDay) {

@@ -66,7 +66,7 @@ public final class ShareCopy implements ShareReader {
         return open.isAll() ? this : new ShareCopy(name, generation, objects, doubts, open, met);
     }
 
-    /** Returns those forms of its ranges of which the share has a key, within them or not. Before version 10, no gateway says that the last has gone. */
+    /** Returns those forms of its ranges of which the share has a key, within them or not. */
     public Set<KeyForm> metForms() {
         return metForms;
     }

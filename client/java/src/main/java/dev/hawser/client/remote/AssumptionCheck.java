@@ -25,11 +25,10 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Fetches the keys of one run's {@link Assumptions}. One fetch names a batch of them, and those that its answer has not reached are split into smaller
- * batches. A cluster of 0.4.0 is asked for the range of each batch instead. It runs on the loop.
+ * batches. It runs on the loop.
  */
 final class AssumptionCheck {
     private static final int BATCHES_PER_SPLIT = 32;
-    private static final int OBJECTS_PER_KEY = 4;
     private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final int MAX_UNANSWERED_WEIGHT = 256;
 
@@ -39,7 +38,6 @@ final class AssumptionCheck {
     private final Assumptions assumptions;
     private final Queue<List<Assumption>> unsent = new ArrayDeque<>();
     private final BiFunction<ShareIdentity, Selection, Extracts.Request> send;
-    private final boolean namesKeys;
     private final BooleanSupplier isWanted;
     private final CompletableFuture<Boolean> result = new CompletableFuture<>();
     private int unansweredWeight;
@@ -48,9 +46,7 @@ final class AssumptionCheck {
     AssumptionCheck(
             Assumptions assumptions,
             BiFunction<ShareIdentity, Selection, Extracts.Request> send,
-            boolean namesKeys,
             BooleanSupplier isWanted) {
-        this.namesKeys = namesKeys;
         this.assumptions = assumptions;
         this.send = send;
         this.isWanted = isWanted;
@@ -76,7 +72,7 @@ final class AssumptionCheck {
     private void split(List<Assumption> sorted, int reach) {
         int longest =
                 sorted.stream().mapToInt(each -> keyOf(each).length()).max().orElse(1);
-        int wanted = Math.max((sorted.size() + BATCHES_PER_SPLIT - 1) / BATCHES_PER_SPLIT, namesKeys ? reach : 1);
+        int wanted = Math.max((sorted.size() + BATCHES_PER_SPLIT - 1) / BATCHES_PER_SPLIT, reach);
         int size = Math.min(wanted, Math.min(Selection.MAX_KEYS, MAX_BATCH_BYTES / longest));
         for (int from = 0; from < sorted.size(); from += size) {
             unsent.add(sorted.subList(from, Math.min(from + size, sorted.size())));
@@ -133,10 +129,7 @@ final class AssumptionCheck {
     private Selection selectionOf(List<Assumption> batch) {
         Selection named =
                 Selection.ofKeys(batch.stream().map(AssumptionCheck::keyOf).toList());
-        if (batch.size() == 1) {
-            return Selection.of(named.range().from());
-        }
-        return namesKeys ? named : new Selection(named.range(), OBJECTS_PER_KEY * batch.size(), false);
+        return batch.size() == 1 ? Selection.of(named.range().from()) : named;
     }
 
     /** Throws why the request has failed, if it has. */

@@ -117,7 +117,7 @@ public final class Extracts {
 
     /** Tells whether all that the last run has assumed is so. It must be called on the loop. */
     public CompletableFuture<Boolean> checkAssumptions(BooleanSupplier isWanted) {
-        return new AssumptionCheck(assumptions, this::request, fetcher.mayNameKeys.getAsBoolean(), isWanted).start();
+        return new AssumptionCheck(assumptions, this::request, isWanted).start();
     }
 
     /** Returns null if the share has to be asked about first. */

@@ -35,12 +35,10 @@ public final class Fetcher {
 
     private final LongFunction<Sender> senders;
     private final BooleanSupplier mayBlock;
-    final BooleanSupplier mayNameKeys;
     private final Map<ShareIdentity, ShareHandle> handles = new ConcurrentHashMap<>();
 
     /** Takes what makes a sender that waits for at least so many microseconds. */
-    public Fetcher(LongFunction<Sender> senders, BooleanSupplier mayBlock, BooleanSupplier mayNameKeys) {
-        this.mayNameKeys = mayNameKeys;
+    public Fetcher(LongFunction<Sender> senders, BooleanSupplier mayBlock) {
         this.senders = senders;
         this.mayBlock = mayBlock;
     }

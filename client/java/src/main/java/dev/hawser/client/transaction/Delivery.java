@@ -158,7 +158,7 @@ final class Delivery {
     }
 
     private void tellTimeLeft() {
-        if (submission != null && calls.connection.speaks(ToGateway.TimeLeft.FIRST_VERSION)) {
+        if (submission != null) {
             long leftMicros = Math.max(0, call.timing.deadlineMicros - calls.loop.nowMicros());
             calls.connection.send(new ToGateway.TimeLeft(call.id, submission.attempt.number(), leftMicros));
         }

@@ -38,7 +38,7 @@ final class FormReports {
     }
 
     void onSection(LiveShare share, Section sent) {
-        if (share.ranges.hasForms() && connection.speaks(ToProcess.Forms.FIRST_VERSION)) {
+        if (share.ranges.hasForms()) {
             sent.formsInQuestion(share.ranges).forEach(form -> questions.add(new Question(share, form)));
         }
     }

@@ -31,8 +31,6 @@ final class Narrowings {
     }
 
     private void send(String share, KeyRanges ranges) {
-        boolean knowsForms = connection.speaks(ToGateway.Narrow.FIRST_VERSION_WITH_FORMS);
-        connection.send(new ToGateway.Narrow(
-                share, ranges.isAll() ? List.of() : ranges.toList(), knowsForms ? ranges.forms() : List.of()));
+        connection.send(new ToGateway.Narrow(share, ranges.isAll() ? List.of() : ranges.toList(), ranges.forms()));
     }
 }

@@ -557,11 +557,6 @@ public final class Views {
         });
     }
 
-    /** The gateway can now be told the forms of the ranges too. */
-    public void onSwitched() {
-        narrowings.sendAll();
-    }
-
     /** Adds the ranges of the share's holds to others. */
     synchronized KeyRanges withRangesInUse(LiveShare share, KeyRanges others) {
         return share.handle.users.stream().reduce(others, KeyRanges::union);

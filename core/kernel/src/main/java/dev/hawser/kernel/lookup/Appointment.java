@@ -7,9 +7,6 @@ import dev.hawser.kernel.runtime.Micros;
  * common only if each has its question before that time comes.
  */
 public final class Appointment {
-    /** An earlier leader would take such a time for news of a faster clock. */
-    public static final int FIRST_VERSION = 10;
-
     /** A gateway takes a time that lies further ahead for the present. */
     public static final long MAX_NOTICE_MICROS = Micros.ofSeconds(2);
 

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * @param keys if it has any, only their objects are selected. They rise, and lie in the range
  */
 public record Selection(KeyRange range, int limit, boolean backwards, List<Key> keys) {
-    public static final int FIRST_VERSION_WITH_KEYS = 9;
     public static final int MAX_KEYS = 1_000;
     private static final int OF_KEYS = 173;
 

@@ -9,8 +9,6 @@ import java.util.List;
 
 /** What a find asks an index for: one encoded value, or either of two at one moment. */
 public final class SoughtValues {
-    public static final int FIRST_VERSION_WITH_TWO = 9;
-
     /** No value has this tag. */
     private static final int EITHER = 173;
 

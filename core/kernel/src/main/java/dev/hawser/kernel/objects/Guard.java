@@ -94,8 +94,6 @@ public sealed interface Guard {
      * conflict if a write since the snapshot is at odds with it.
      */
     sealed interface Declaration extends Guard {
-        int FIRST_VERSION = 9;
-
         @Override
         default boolean holdsFor(byte @Nullable [] object) {
             return true;
@@ -135,7 +133,7 @@ public sealed interface Guard {
     }
 
     /**
-     * The program has no types of its own, and has taken those of the first entry in the range. It may be sent from version 10 on.
+     * The program has no types of its own, and has taken those of the first entry in the range.
      *
      * @param types those fields of that entry which lead to values that JSON cannot hold, with only the tags of such values
      */

@@ -30,10 +30,6 @@ public interface Link {
         return "an unknown address";
     }
 
-    default boolean isWebSocket() {
-        return false;
-    }
-
     /** Says whose ration the link's half-received and unsent messages count against. Holders are told apart by {@code equals}. */
     default void belongsTo(Object holder) {}
 

@@ -22,9 +22,6 @@ public record LeaseNote(Key entry, long token, long ttlMillis) {
     /** A note's key has the entry's in hexadecimal. */
     public static final int MAX_ENTRY_BYTES = 500;
 
-    /** From this version of their protocols on, clients and gateways prove a holder by a guard on the token. */
-    public static final int FIRST_VERSION_WITH_PROOFS = 9;
-
     private static final CollectionKey NOTES = CollectionKey.of("$leases", CollectionKind.STRING_MAP);
 
     public static final KeyRange KEYS = NOTES.range();

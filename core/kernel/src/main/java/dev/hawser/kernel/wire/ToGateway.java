@@ -187,8 +187,6 @@ public sealed interface ToGateway extends Message {
      * @param forms the keys that do not fit these are not left out
      */
     record Narrow(String share, List<KeyRange> ranges, List<KeyForm> forms) implements ToGateway {
-        public static final int FIRST_VERSION_WITH_FORMS = 9;
-
         public Narrow(String share, List<KeyRange> ranges) {
             this(share, ranges, List.of());
         }
@@ -308,7 +306,7 @@ public sealed interface ToGateway extends Message {
         }
     }
 
-    /** Gives a cluster that is being restored from this backup one of the old cluster's consumers, from version 9. */
+    /** Gives a cluster that is being restored from this backup one of the old cluster's consumers. */
     record RestoreConsumer(int request, long backup, ConsumerEntry consumer) implements ToGateway, FeedRequest {
         @Override
         public void write(ByteWriter out) {
@@ -347,8 +345,6 @@ public sealed interface ToGateway extends Message {
      * {@code TimeFound}.
      */
     record FindEnd(int request, long time) implements ToGateway, FeedRequest {
-        public static final int FIRST_VERSION = 10;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(236).writeVarint(request).writeVarint(time);
@@ -603,8 +599,6 @@ public sealed interface ToGateway extends Message {
 
     /** Says how much longer a call awaits the verdict on an attempt. A gateway that holds the attempt back then refuses it in time. */
     record TimeLeft(TxId id, int attempt, long micros) implements ToGateway {
-        public static final int FIRST_VERSION = 9;
-
         @Override
         public void write(ByteWriter out) {
             id.write(out.writeByte(201));

@@ -175,8 +175,6 @@ public sealed interface ToProcess extends Message {
 
     /** Says which forms of a narrowed share it has keys of, and which not. That holds from the end of this frame until the next such message. */
     record Forms(int share, List<KeyForm> inUse, List<KeyForm> unused) implements ToProcess {
-        public static final int FIRST_VERSION = 10;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(230)
@@ -533,8 +531,6 @@ public sealed interface ToProcess extends Message {
      * @param laterAfter every commit that was stamped later lies after this. It is below the time only if clocks differ or have gone back
      */
     record TimeFound(int request, long time, long laterAfter) implements ToProcess {
-        public static final int FIRST_VERSION_WITH_TWO_TIMES = 9;
-
         public TimeFound(int request, long time) {
             this(request, time, time);
         }

@@ -6,13 +6,21 @@ package dev.hawser.kernel.wire;
  */
 public record Versions(int oldest, int newest) {
     /** Of the messages between a process and a gateway. */
-    public static final Versions CLIENT = new Versions(8, 11);
+    public static final Versions CLIENT = new Versions(10, 11);
 
     /** Of the messages between servers, and of their data folders. */
-    public static final Versions CLUSTER = new Versions(8, 11);
+    public static final Versions CLUSTER = new Versions(10, 11);
 
     public boolean overlaps(Versions other) {
         return oldest <= other.newest && other.oldest <= newest;
+    }
+
+    /**
+     * Tells whether a cluster's version is one in which this release no longer talks. Its stored data is still read, but all its servers must
+     * have this release.
+     */
+    public boolean hasLeft(int version) {
+        return version < oldest;
     }
 
     /** Names the range for people. */

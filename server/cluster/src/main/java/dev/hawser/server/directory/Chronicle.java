@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param events all that follow the first date, up to the second, in order
  */
 public record Chronicle(Dating after, Dating through, List<Event> events) {
-    /** The first version of the cluster's format that has one. */
-    public static final int FIRST_VERSION = 9;
-
     public static final Chronicle NONE = beginningAt(new Dating(0, 0));
 
     /** They take about a megabyte at most. */

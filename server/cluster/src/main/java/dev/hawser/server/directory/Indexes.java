@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 public record Indexes(long orderedAt, List<IndexEntry> all) {
     public static final Indexes NONE = new Indexes(0, List.of());
 
-    /** From this version of the cluster on, each group logs each order at once, with the unique indexes that it has built so far. */
-    public static final int FIRST_VERSION_LOGGING_EVERY_ORDER = 9;
-
     /** Each costs every commit on its shares some time. */
     private static final int MAX_COUNT = 32;
 

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Provenance(
         Phase phase, long backup, long startTime, @Nullable Succession succession, long restoredAt) {
-    /** The first version of the cluster's format that has {@link #restoredAt}. */
-    public static final int FIRST_VERSION_WITH_END_OF_RESTORE = 9;
-
     /** Stands in the place of the phase, and says that a succession follows. A recovered cluster always serves. */
     private static final int RECOVERED = 3;
 

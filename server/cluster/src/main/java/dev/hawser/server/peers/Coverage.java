@@ -16,9 +16,6 @@ import java.util.stream.Stream;
  *     highest of all if none will be recorded any more
  */
 public record Coverage(int group, List<Span> spans, List<Hole> wanted, long replayedThrough) {
-    /** The first version of the cluster's format in which stores tell of their coverage. */
-    public static final int FIRST_VERSION = 9;
-
     /** The blocks after one sequence number, through another. They hold every commit after the start time, up to the settled time. */
     public record Span(long after, long through, long startTime, long settled) {}
 
@@ -33,7 +30,7 @@ public record Coverage(int group, List<Span> spans, List<Hole> wanted, long repl
         return new Coverage(group, List.of(), List.of(), 0);
     }
 
-    /** Stands for the word of a store that writes version 8, and so names only a time. That is the highest of all if it has nothing. */
+    /** Stands for a store of which only this is known: its history is whole after the time, which is the highest of all if it has nothing. */
     public static Coverage wholeAfter(int group, long time) {
         long end = Long.MAX_VALUE;
         return new Coverage(group, time == end ? List.of() : List.of(new Span(end, end, time, end)), List.of(), end);

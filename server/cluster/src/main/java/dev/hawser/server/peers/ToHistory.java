@@ -55,14 +55,6 @@ public sealed interface ToHistory extends Message {
         }
     }
 
-    /** Is version 8's form of {@code Covering}. The store's history is whole after the time, which is the highest if it has none. */
-    record Lacking(long request, long wholeAfter) implements ToHistory {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(3).writeLong(request).writeVarint(wholeAfter);
-        }
-    }
-
     /** Says that the store lacks what was asked for, and what it has. It also answers a {@code Read} without a pattern. */
     record Covering(long request, Coverage coverage) implements ToHistory {
         @Override
@@ -153,12 +145,10 @@ public sealed interface ToHistory extends Message {
      *
      * @param last whatever reaches the group from now on gets a later time
      * @param highest no commit or proposal of the group has a later time so far
-     * @param timeOfDayMicros the leader's, by which it had stamped no commit above the highest time. It is 0 before version 9
+     * @param timeOfDayMicros the leader's, by which it had stamped no commit above the highest time
      */
     record Consumers(long request, long last, long highest, List<ConsumerEntry> consumers, long timeOfDayMicros)
             implements ToHistory {
-        public static final int FIRST_VERSION_WITH_TIME_OF_DAY = 9;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(timeOfDayMicros == 0 ? 6 : 160)
@@ -239,7 +229,6 @@ public sealed interface ToHistory extends Message {
                         in.readVarint(),
                         HistoryPage.read(in),
                         in.readList(HistoryPosition::read));
-            case 3 -> new Lacking(in.readLong(), in.readVarint());
             case 4 -> new AskBlocks(in.readLong(), in.readInt(), in.readVarint(), in.readVarint(), in.readInt());
             case 90 -> new Extracted(in.readLong(), Bookmark.read(in), in.readInt(), Extract.read(in));
             case 91 -> new Unreadable(in.readLong(), Problem.read(in));

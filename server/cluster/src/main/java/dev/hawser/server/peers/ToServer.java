@@ -211,9 +211,6 @@ public sealed interface ToServer extends Message {
 
     /** Asks a server whether it still follows the sender in a group. If so, it answers with {@code Committed}. */
     record AskFollower(long request, int group) implements ToServer {
-        /** The first version of the cluster that has it. */
-        public static final int SINCE = 9;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(200).writeVarint(request).writeVarint(group);
@@ -369,9 +366,6 @@ public sealed interface ToServer extends Message {
 
     /** Tells a server what a group's leader knows of the holders of some leases. The answer is {@code ToGroup.Silences}. */
     record AskSilences(int group, long poll, List<HolderSilence> known) implements ToServer {
-        /** The first version of the cluster that has it. */
-        public static final int SINCE = 9;
-
         @Override
         public void write(ByteWriter out) {
             out.writeByte(150).writeVarint(group).writeLong(poll).writeList(known, HolderSilence::write);

@@ -207,6 +207,16 @@ class SessionsTest {
         }
     }
 
+    @Test
+    void aClientOfTheLastReleaseIsWelcomedThoughItsHelloNamesOlderVersionsToo() {
+        var process = new ScriptedProcess(scene);
+        process.say(new Hello(8, 0, "", 0, List.of()).speakingUpTo(10));
+        scene.runMillis(500);
+
+        assertThat(process.takeOne(ToProcess.Welcome.class).version()).isEqualTo(10);
+        assertThat(greet(new Hello(8, 0, "", 0, List.of()).speakingUpTo(9))).isEqualTo(Code.WRONG_VERSION);
+    }
+
     private Code greet(ToGateway message) {
         var process = new ScriptedProcess(scene);
         process.say(message);

@@ -19,7 +19,7 @@ class WireExampleTest {
     @Test
     void theMessagesAreEncodedAsDocumented() {
         assertEncoded(
-                "01 08 00 00 00 00 00 00 00 00 00 00 00", new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()));
+                "01 0a 00 00 00 00 00 00 00 00 00 00 00", new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()));
         assertEncoded(
                 "01 00 00 00 00 00 00 00 2a 00 e8 07 00 80 80 80 10", new ToProcess.Welcome(42, 0, 1000, List.of()));
         assertEncoded("02 01 01 04 79 61 72 64 00", new ToGateway.Open(1, List.of("yard"), false));

@@ -3,18 +3,15 @@ package dev.hawser.server.admin;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
-import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.IndexDefinition;
-import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
-import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Revocation;
@@ -119,8 +116,7 @@ public final class Admin {
     }
 
     private static boolean hasLoggedIndexes(Directory directory, GroupReport group) {
-        return directory.releases().version() < Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER
-                || group.indexesOrderedAt() >= directory.indexes().orderedAt();
+        return group.indexesOrderedAt() >= directory.indexes().orderedAt();
     }
 
     private void submitEverywhere(
@@ -179,13 +175,7 @@ public final class Admin {
                                 latest -> answer.accept(new IndexDefinition.Listing(latest.indexes().all().stream()
                                         .map(IndexDefinition::of)
                                         .toList()))));
-            case "chronicle" -> {
-                if (directory.releases().version() < Chronicle.FIRST_VERSION) {
-                    answer.accept(Chronicle.NONE);
-                } else {
-                    control.client().readChronicle(Math.max(0, order.time()), answer.after(answer::accept));
-                }
-            }
+            case "chronicle" -> control.client().readChronicle(Math.max(0, order.time()), answer.after(answer::accept));
             case "move" -> move(order, call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
             case "stop-read-only" -> setReadOnly(false, "the cluster takes writes", call);
@@ -208,14 +198,12 @@ public final class Admin {
                         () -> answer.accept(
                                 new Order.Done("restoring", control.copy().version())),
                         call);
-            case "finish-restore" -> {
-                boolean notesEnd = directory.releases().version() >= Provenance.FIRST_VERSION_WITH_END_OF_RESTORE;
+            case "finish-restore" ->
                 submit(
                         new Command.FinishRestore(
-                                order.backup(), notesEnd ? control.client().clusterTime() : 0),
+                                order.backup(), control.client().clusterTime()),
                         "restored",
                         call);
-            }
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
     }

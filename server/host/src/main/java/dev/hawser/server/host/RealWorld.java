@@ -11,6 +11,8 @@ import dev.hawser.server.Server;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.World;
 import dev.hawser.server.admin.Usage;
+import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.mesh.NettyMesh;
@@ -30,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The threads, sockets and files of one server. */
@@ -121,6 +124,19 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public void locate(int server, String address) {
         mesh.locate(server, address);
+    }
+
+    @Override
+    public boolean findsOlderRelease(Layout layout) {
+        return mesh.findsOlderRelease(layout.members().stream()
+                .filter(member -> member.id() != server)
+                .collect(Collectors.toMap(
+                        ServerEntry::id, member -> member.member().address())));
+    }
+
+    @Override
+    public boolean keepToOwnRelease() {
+        return mesh.keepToOwnRelease();
     }
 
     @Override

@@ -54,7 +54,7 @@ public final class KeepingUp {
 
     /** Takes the replicas' statuses by group, at each of the server's ticks. */
     @SuppressWarnings("ReferenceEquality") // A replica whose loop runs makes a new status at each of its ticks.
-    public void tick(Map<Integer, ReplicaStatus> latest, int clusterVersion) {
+    public void tick(Map<Integer, ReplicaStatus> latest) {
         // The groups go on while this server is paused, so the ticks that it has missed count too.
         long nowMicros = control.loop().nowMicros();
         long last = tick;
@@ -77,7 +77,7 @@ public final class KeepingUp {
             if (status.leader() == courier.self()) {
                 if (status != earlier.get(group)) {
                     onLeading(proof, status);
-                    if (proof.doubts > 0 && clusterVersion >= ToServer.AskFollower.SINCE) {
+                    if (proof.doubts > 0) {
                         askFollowers(group, status);
                     }
                 }

@@ -161,7 +161,7 @@ public final class StoreGroup {
     public void keepIndexesOf(Directory directory) {
         indexer.keep(directory);
         if (leader != null) {
-            leader.enforce(directory.indexes(), directory.releases().version());
+            leader.enforce(directory.indexes());
         }
     }
 

@@ -66,11 +66,6 @@ final class LinkEnd implements Link {
     }
 
     @Override
-    public boolean isWebSocket() {
-        return peerHost().filter(links.webHosts::contains).isPresent();
-    }
-
-    @Override
     public boolean isCongested() {
         return congested;
     }

@@ -6,11 +6,9 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Connects processes to whoever listens at an address. */
 public final class Links {
@@ -22,7 +20,6 @@ public final class Links {
     private final Map<String, Listening> listening = new HashMap<>();
     private final List<LinkEnd> dialled = new ArrayList<>();
     private final Map<String, Long> bytesPerSecond = new HashMap<>();
-    final Set<String> webHosts = new HashSet<>();
     private final Map<String, Long> extraMicros = new HashMap<>();
     private final List<Tap> moreTaps = new ArrayList<>();
     private Tap tap = (from, to, fromDialler, message) -> {};
@@ -78,11 +75,6 @@ public final class Links {
     public Runnable throttle(String host, long limit) {
         bytesPerSecond.put(host, limit);
         return () -> bytesPerSecond.remove(host);
-    }
-
-    /** Has the links that the host dials pass for WebSockets. */
-    public void useWebSockets(String host) {
-        webHosts.add(host);
     }
 
     /** Moves the host further away: whatever it sends or is sent takes so much longer. */

@@ -9,10 +9,8 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
-import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
-import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.peers.ToGroup;
@@ -241,41 +239,11 @@ class LeaseTest {
         assertThat(holder.isTaken()).isFalse();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aHolderOfTheLastReleaseKeepsItWhenItChangesItsValue(int groups) {
-        var story = new Scenario(3, 3, groups);
-        var isQuiet = new AtomicBoolean();
-        Controller holder = ofTheLastRelease(story, isQuiet);
-        assertThat(holder.tryAcquire()).isTrue();
-        holder.run(tx -> holder.lease.acquire(tx, "idle"));
-        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
-
-        // Its TypeScript client does not speak of its leases to a new gateway until they are due.
-        story.cluster.links().useWebSockets(holder.client.name());
-        isQuiet.set(true);
-        story.leaderOf("share0").cutPower();
-        story.gateway().kill();
-        story.gateway().start();
-        var change = holder.client.hawser().runAsync(tx -> {
-            holder.lease.acquire(tx, "lifting");
-            holder.client.share("share" + (groups - 1)).counter("lifts").add(tx, 1);
-        });
-        story.passMillis(4_000);
-        isQuiet.set(false);
-
-        assertThat(story.await(change)).isInstanceOf(Outcome.Committed.class);
-        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
-        holder.lease.close();
-        story.passMillis(2_000);
-        assertThat(holder.isTaken()).isFalse();
-    }
-
     @Test
-    void aRivalOfTheLastReleaseKeepsWhatItWritesAfterALook() {
+    void aRivalKeepsWhatItWritesAfterALook() {
         var story = new Scenario(3, 3, 1);
-        Controller holder = ofTheLastRelease(story, new AtomicBoolean());
-        Controller rival = ofTheLastRelease(story, new AtomicBoolean());
+        var holder = new Controller(story);
+        var rival = new Controller(story);
         assertThat(holder.tryAcquire()).isTrue();
         story.passMillis(200);
 
@@ -290,27 +258,26 @@ class LeaseTest {
     }
 
     @Test
-    void soonAfterAReconnectItsWriteOverALongLeaseHasAKnownOutcome() {
-        assertThat(writeOverALongLeaseAfterAReconnect(true)).isNotInstanceOf(Outcome.Unknown.class);
+    void soonAfterAReconnectAWriteOverALongLeaseCommits() {
+        var story = new Scenario(3, 3, 1);
+        var holder = new Controller(story, Duration.ofHours(1));
+        var rival = new Controller(story);
+        holder.tryAcquire();
+        story.cluster.links().reset(rival.client.name());
+        story.passMillis(5_000);
+
+        var written = rival.client.hawser().runAsync(tx -> {
+            rival.lease.tryAcquire(tx, "rival");
+            rival.cranes.put(tx, "QC1", "by hand");
+        });
+
+        assertThat(story.await(written)).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md",
-            withExceptions = AssertionError.class)
-    void andCommits() {
-        assertThat(writeOverALongLeaseAfterAReconnect(true)).isInstanceOf(Outcome.Committed.class);
-    }
-
-    @Test
-    void andCommitsInJava() {
-        assertThat(writeOverALongLeaseAfterAReconnect(false)).isInstanceOf(Outcome.Committed.class);
-    }
-
-    @Test
-    void aHolderOfTheLastReleaseKeepsALongLeaseThroughAReconnectAndManyShortOnes() {
+    void aHolderKeepsALongLeaseThroughAReconnectAndManyShortOnes() {
         var story = new Scenario(1, 1, 1);
-        var holder = new Controller(story, Duration.ofHours(1), ofTheLastRelease(story, new AtomicBoolean()).client);
+        var holder = new Controller(story, Duration.ofHours(1));
         holder.tryAcquire();
         story.cluster.links().reset(holder.client.name());
         holder.run(tx -> holder.lease.acquire(tx, "idle"));
@@ -348,42 +315,6 @@ class LeaseTest {
         story.passMillis(2_000);
 
         assertThat(rival.isTaken()).isFalse();
-    }
-
-    private static Outcome<?> writeOverALongLeaseAfterAReconnect(boolean isTypeScript) {
-        var story = new Scenario(3, 3, 1);
-        var holder = new Controller(story, Duration.ofHours(1), story.connect());
-        Controller rival = ofTheLastRelease(story, new AtomicBoolean());
-        holder.tryAcquire();
-        if (isTypeScript) {
-            story.cluster.links().useWebSockets(rival.client.name());
-        }
-        story.cluster.links().reset(rival.client.name());
-        story.passMillis(5_000);
-
-        return story.await(rival.client.hawser().runAsync(tx -> {
-            rival.lease.tryAcquire(tx, "rival");
-            rival.cranes.put(tx, "QC1", "by hand");
-        }));
-    }
-
-    /** Returns one that speaks the oldest protocol, and guards no token. */
-    private static Controller ofTheLastRelease(Scenario story, AtomicBoolean isQuiet) {
-        SimulatedClient client = story.cluster.newClient(20, story.cluster.gateways());
-        client.rewriteMessages(message -> {
-            if (message instanceof ToGateway.Hello hello) {
-                return hello.speakingUpTo(hello.version());
-            } else if (message instanceof ToGateway.Submit submit) {
-                List<Part> parts = submit.attempt().parts().stream()
-                        .map(part -> new Part(part.share(), part.reads(), List.of(), part.writes()))
-                        .toList();
-                return new ToGateway.Submit(submit.attempt().withParts(parts), submit.groups(), submit.label());
-            }
-            return message instanceof ToGateway.KeepLease word && isQuiet.get()
-                    ? new ToGateway.KeepLease(word.share(), 0, false)
-                    : message;
-        });
-        return new Controller(story, Duration.ofSeconds(20), story.cluster.connect(client, story.shares));
     }
 
     @Test

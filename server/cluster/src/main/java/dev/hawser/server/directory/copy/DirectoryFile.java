@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * "HWDR" | format (4 bytes) | CRC-32C of the rest (4) | the directory
  * </pre>
  *
- * <p>The format is the cluster's version. It stands for the whole data folder, as this file is the first that a server reads.
+ * <p>The format is the cluster's version. It stands for the whole data folder, as this file is the first that a server reads. If this
+ * release no longer writes that version, the format is the newest, so that no earlier release opens the folder.
  */
 public final class DirectoryFile {
 
@@ -42,7 +43,7 @@ public final class DirectoryFile {
     /** The server for which the folder has yet to be labelled, or 0. */
     private int unlabelledFor;
 
-    private boolean hasLoadedOlderFormat;
+    private int oldestLoadedFormat = Integer.MAX_VALUE;
 
     public DirectoryFile(Disk disk) {
         this.disk = disk;
@@ -78,16 +79,19 @@ public final class DirectoryFile {
         return newest;
     }
 
+    /** Tells whether {@link #load} has met the files of a release with whose servers this one cannot talk. */
+    public boolean isFromOlderWire() {
+        return Versions.CLUSTER.hasLeft(oldestLoadedFormat);
+    }
+
     /**
      * Gives the folder its cluster's version, if {@link #load} has met an older one. It must come before any other write, so that an
      * older release refuses the folder and never misreads it. Each step replaces one whole file, so it can be interrupted and repeated.
      */
     public void raiseFormat(Directory loaded) throws IOException {
-        if (hasLoadedOlderFormat) {
+        if (oldestLoadedFormat < formatOf(loaded)) {
             save(loaded);
-            LOG.info(
-                    "The data folder now has format {}, which earlier releases cannot open",
-                    loaded.releases().version());
+            LOG.info("The data folder now has format {}, which earlier releases cannot open", formatOf(loaded));
         }
     }
 
@@ -100,7 +104,7 @@ public final class DirectoryFile {
         var body = new ByteWriter();
         directory.write(body);
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
-        bytes.putInt(MAGIC).putInt(directory.releases().version()).putInt(0).put(body.toArray());
+        bytes.putInt(MAGIC).putInt(formatOf(directory)).putInt(0).put(body.toArray());
         bytes.putInt(8, checksum(bytes));
         for (String name : NAMES) {
             try (Disk.File file = disk.open(UNFINISHED)) {
@@ -136,8 +140,13 @@ public final class DirectoryFile {
                                     format > newestFormat ? "" : ", and carry the data over by backup and restore"));
         }
         Directory read = Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
-        hasLoadedOlderFormat |= format < read.releases().version();
+        oldestLoadedFormat = Math.min(oldestLoadedFormat, format);
         return read;
+    }
+
+    private static int formatOf(Directory directory) {
+        int version = directory.releases().version();
+        return Versions.CLUSTER.hasLeft(version) ? Versions.CLUSTER.newest() : version;
     }
 
     /** Covers the format too, so that damage there is not taken for another release's file. */

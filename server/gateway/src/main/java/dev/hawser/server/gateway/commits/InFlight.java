@@ -53,9 +53,6 @@ final class InFlight {
     long takenAtMicros;
     long snapshot;
 
-    /** Whether it must get a later time than all that was confirmed before it. Servers of 0.4.0 cannot do that for one that only reads. */
-    boolean isOrdered;
-
     /** If it only reads, and in several groups, the time at which all of them are asked to find its reads current. */
     OptionalLong commonTime = OptionalLong.empty();
 

@@ -111,7 +111,7 @@ final class Split {
     }
 
     /** Returns the message for one of the {@link #groups}. */
-    ToGroup messageFor(int group, int lane, long rank, TimeRounds.Learned after, boolean ordersReads) {
+    ToGroup messageFor(int group, int lane, long rank, TimeRounds.Learned after) {
         if (isWithdrawn()) {
             return new ToGroup.Withdraw(lane, AttemptId.of(whole));
         }
@@ -122,9 +122,6 @@ final class Split {
         var own = new Attempt(
                 whole.id(), whole.number(), rank, snapshot, whole.acknowledgement(), ownParts, whole.digest());
         if (parts.writeNothing()) {
-            if (!ordersReads) {
-                return new ToGroup.Check(lane, own, movedInto(group));
-            }
             return new ToGroup.Check(
                     lane, own, movedInto(group), new ToGroup.Check.Order(after.time() + 1, after.storeSet(), isAlone));
         }

@@ -55,9 +55,6 @@ final class Frame {
     /** What the last section takes in the heap, or 0 if all sessions share its bytes. */
     private long sectionBytes;
 
-    /** Is null unless the client needs them spelled out, and once that has been seen to. */
-    private @Nullable WideDoubts wideDoubts;
-
     private long tailBytes;
     private boolean begun;
     private boolean bulky;
@@ -98,21 +95,6 @@ final class Frame {
             }
         }
         return frame;
-    }
-
-    /** Has the frame end with the doubts if the client will take it for a catch-up, which it may yet become on a slow link. */
-    void spellOut(WideDoubts doubts, boolean hasJoins) {
-        wideDoubts = doubts;
-        if (bulky || hasJoins) {
-            onCatchUp();
-        }
-    }
-
-    private void onCatchUp() {
-        if (wideDoubts != null) {
-            wideDoubts.spellOutIn(this);
-            wideDoubts = null;
-        }
     }
 
     void add(Piece piece, ShareWindow window) {
@@ -238,7 +220,6 @@ final class Frame {
                 && (begun || tail.nextEntryExceeds(outlet.partBytes()))) {
             tail.tryFolding();
             bulky = true;
-            onCatchUp();
         }
         Section section = piece.nextWithin(filterOf.apply(piece.share()), room);
         // A collector may set twice its size aside for a large array.

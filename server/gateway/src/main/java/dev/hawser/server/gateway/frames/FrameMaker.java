@@ -2,8 +2,6 @@ package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.wire.ResumePoint;
 import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -24,8 +22,6 @@ final class FrameMaker {
     private final Cadence cadence;
     private final Probes probes;
     private final LongConsumer hurryTo;
-    private boolean spellsOutDoubts;
-    private boolean reportsForms;
     private @Nullable Function<String, RangeFilter> filterOf;
     private @Nullable FormQuestions questions;
 
@@ -51,11 +47,6 @@ final class FrameMaker {
         this.hurryTo = hurryTo;
     }
 
-    void suitClientOf(int newestVersion) {
-        spellsOutDoubts = newestVersion < WideDoubts.UNDERSTOOD_SINCE;
-        reportsForms = newestVersion >= ToProcess.Forms.FIRST_VERSION;
-    }
-
     void narrowBy(Function<String, RangeFilter> filters, FormQuestions asked) {
         filterOf = filters;
         questions = asked;
@@ -68,13 +59,7 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        WideDoubts doubts = spellsOutDoubts ? new WideDoubts() : null;
-        Capture capture = Capture.of(
-                open.shares(),
-                open.groups(),
-                view,
-                movedCopies::needsFreshCopy,
-                doubts == null ? ShareTap::window : doubts::capture);
+        Capture capture = Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy);
         if (capture == null) {
             return null;
         }
@@ -88,14 +73,10 @@ final class FrameMaker {
         }
         Frame frame =
                 Frame.of(capture, open.size() == 0 ? viewWithoutShares(view) : capture.highest(), resumePoints, counts);
-        if (doubts != null && open.size() > 1) {
-            capture.sourcesThrough(frame.view()).forEach(source -> doubts.add(source.share(), source.window()));
-            frame.spellOut(doubts, joined);
-        }
         if (onBeat && capture.newestEntry() > frame.view()) {
             fetchHeldBack(capture.newestEntry(), frame);
         }
-        if (reportsForms && filterOf != null) {
+        if (filterOf != null) {
             addFormChecks(frame, capture, filterOf);
         }
         if (questions != null) {

@@ -134,11 +134,6 @@ public final class FrameStream {
         });
     }
 
-    /** Has the frames hold nothing that a client would misread whose newest version of the protocol is this. */
-    public void suitClientOf(int newestVersion) {
-        maker.suitClientOf(newestVersion);
-    }
-
     public SessionShares shares() {
         return held;
     }

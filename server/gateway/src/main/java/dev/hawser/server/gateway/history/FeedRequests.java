@@ -24,11 +24,10 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out one request of a consumer, for an identity, in a session that speaks this version of the clients' wire. */
-public record FeedRequests(Exchange exchange, Identity identity, int wireVersion, Answer<ToProcess> answer) {
+/** Carries out one request of a consumer, for an identity. */
+public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProcess> answer) {
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}._/-]{1,100}");
     private static final String NO_CONSUMER = "*";
-    private static final int FIRST_VERSION_WITH_TENTATIVE_STARTS = 10;
 
     public void take(ToGateway.FeedRequest request) {
         Layout layout = exchange.catalog.layout();
@@ -145,9 +144,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
                             .orElseThrow();
                     Consumer<List<ConsumerEntry>> reply = settled -> replyToOpen(open, latest, settled);
                     Answer<Long> createAfter = answer.after(time -> {
-                        HistoryPosition start = exchange.catalog.clusterVersion() < FIRST_VERSION_WITH_TENTATIVE_STARTS
-                                ? HistoryPosition.after(time)
-                                : HistoryPosition.tentativelyAfter(time);
+                        HistoryPosition start = HistoryPosition.tentativelyAfter(time);
                         change(
                                 ConsumerChange.Kind.CREATE,
                                 entry(open.consumer(), 0, open.pattern(), start),
@@ -285,7 +282,7 @@ public record FeedRequests(Exchange exchange, Identity identity, int wireVersion
     }
 
     private void findTime(ToGateway.FindTime find, Directory directory) {
-        var finder = new TimeFinder(exchange, directory.layout(), directory.provenance(), find, wireVersion, answer);
+        var finder = new TimeFinder(exchange, directory.layout(), directory.provenance(), find, answer);
         if (find.timeOfDayMicros() == 0) {
             finder.findStart();
             return;

@@ -165,8 +165,6 @@ final class GroupRead implements Exchange.Question {
             lacking.put(store, covering.coverage());
         } else if (!isHolder) {
             lacking.put(store, Coverage.none(group));
-        } else if (reply instanceof ToHistory.Lacking lacks) {
-            lacking.put(store, Coverage.wholeAfter(group, lacks.wholeAfter()));
         } else if (hasNews) {
             lacking.put(store, Coverage.wholeAfter(group, 0));
         } else {

@@ -15,12 +15,8 @@ import java.util.stream.IntStream;
 
 /** Turns a time of day into the highest time that any group had used by then. So that time has every commit that was stamped by then. */
 record TimeFinder(
-        Exchange exchange,
-        Layout layout,
-        Provenance provenance,
-        ToGateway.FindTime find,
-        int wireVersion,
-        Answer<ToProcess> answer) {
+        Exchange exchange, Layout layout, Provenance provenance, ToGateway.FindTime find, Answer<ToProcess> answer) {
+
     /** Answers for the earliest time of day, by which clients ask where the history starts. */
     void findStart() {
         new Starts(exchange, layout).ofHistory(answer.after(retained -> {
@@ -65,29 +61,19 @@ record TimeFinder(
             }
         }
         long start = Math.max(wholeAfter, provenance.pastStart());
-        boolean takesTwo = wireVersion >= ToProcess.TimeFound.FIRST_VERSION_WITH_TWO_TIMES;
         if (laterAfter < start) {
             // A commit before the start was stamped later. Only a clock that went back can have found a time after it.
             answer.accept(new ToProcess.NotRetained(find.request(), start));
-        } else if (!takesTwo && mayHaveLossBetween(laterAfter, time)) {
-            answer.accept(new ToProcess.NotRetained(find.request(), time));
-        } else if (time >= start && takesTwo) {
+        } else if (time >= start) {
             // The stores know only where a log ended, and a group may have gone on after its loss.
             long end = exchange.catalog.lineage().pastKnownLosses(time);
             answer.accept(new ToProcess.TimeFound(find.request(), end, Math.min(time, laterAfter)));
-        } else if (time >= start) {
-            answer.accept(new ToProcess.TimeFound(find.request(), time));
         } else if (time >= Math.max(wholeAfter, 2) && provenance.restoredAt() > 0) {
             findInQuietAfter(time);
         } else {
             // A group that lacks the moment had not passed the start of its history then.
             answer.accept(new ToProcess.NotRetained(find.request(), start));
         }
-    }
-
-    private boolean mayHaveLossBetween(long after, long through) {
-        return exchange.catalog.lineage().leaps().stream()
-                .anyMatch(leap -> after < leap && leap <= Math.min(through, provenance.outcomesFrom()));
     }
 
     /** The stores answer with the start of a quiet spell. That may be a restore's last commit, and then the moment has all of the restore. */

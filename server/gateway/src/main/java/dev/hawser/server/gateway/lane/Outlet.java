@@ -149,10 +149,6 @@ public final class Outlet {
         return link.isCongested() || (window != null && window.isFull(pending == null ? 0 : pending.size()));
     }
 
-    public boolean isWebSocket() {
-        return link.isWebSocket();
-    }
-
     /** See {@link SendWindow#isSlow}. */
     public boolean isSlow() {
         return window != null && window.isSlow();

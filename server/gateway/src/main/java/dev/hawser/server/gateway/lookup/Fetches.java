@@ -57,8 +57,7 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
         }
         // The leader is asked to reach the time, and nothing that a process sends may advance the cluster's.
         long now = routes.clock().now();
-        boolean mayLieAhead =
-                fetch.latest() && keepsAppointments() && fetch.time() - now <= Appointment.MAX_NOTICE_MICROS;
+        boolean mayLieAhead = fetch.latest() && fetch.time() - now <= Appointment.MAX_NOTICE_MICROS;
         long time = mayLieAhead ? fetch.time() : Math.min(fetch.time(), now);
         askLeader(
                 share.group(),
@@ -86,11 +85,6 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                                         : why);
                     }
                 }));
-    }
-
-    /** Tells whether all leaders wait for a time that lies ahead, and leave their clocks alone. */
-    boolean keepsAppointments() {
-        return catalog.clusterVersion() >= Appointment.FIRST_VERSION;
     }
 
     /** Answers with the entry of a moving share, as it will be after the move if its source no longer serves it. */

@@ -136,7 +136,7 @@ public record Lookup(
 
     private long nextTime(long askedTime, long since) {
         long now = Math.max(since, fetches.routes().clock().now());
-        return askedTime == 0 || !fetches.keepsAppointments() ? now : now + Appointment.noticeFor(now - askedTime);
+        return askedTime == 0 ? now : now + Appointment.noticeFor(now - askedTime);
     }
 
     private void take(ToHistory reply, Answer<ToHistory.Holders> result) {

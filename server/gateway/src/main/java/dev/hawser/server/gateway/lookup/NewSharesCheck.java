@@ -61,10 +61,6 @@ final class NewSharesCheck {
     private void askGroups(long time) {
         hasAskedGroups = true;
         patience.cancel();
-        if (known.releases().version() < ToGroup.AskExtent.FIRST_VERSION) {
-            onGroupsAnswered(false);
-            return;
-        }
         Exchange.<ToHistory>askEach(
                 known.layout().dataGroups(),
                 (group, result) -> fetches.askLeader(

@@ -68,7 +68,7 @@ public final class Capture {
     }
 
     /** Captures each share by the window that the function gives, which it calls once for each. */
-    public static @Nullable Capture of(
+    private static @Nullable Capture of(
             OpenShare[] open,
             GroupProgress[] groups,
             long view,

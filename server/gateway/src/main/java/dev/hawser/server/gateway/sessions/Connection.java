@@ -343,7 +343,7 @@ final class Connection implements Link.Listener {
                 gatewaysTold,
                 commitLimitTold,
                 version > hello.version() ? version : 0));
-        session = new Session(number, services, outlet, address, identity, hello, version, shares, room, this::dismiss);
+        session = new Session(number, services, outlet, address, identity, hello, shares, room, this::dismiss);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();
     }

@@ -30,7 +30,7 @@ final class LeaseWords {
         this.room = room;
     }
 
-    /** The leader will ask for the word. It is also sent on, so that a close takes effect at once, and for a leader that cannot ask yet. */
+    /** The leader will ask for the word. It is also sent on, so that a close takes effect at once. */
     void take(ShareEntry share, ToGateway.KeepLease keep) {
         hasHadAny = true;
         var word = new ToGroup.KeepLease(share.id(), keep.token(), keep.ends());
@@ -58,10 +58,6 @@ final class LeaseWords {
 
     boolean isAnyUnheard() {
         return !unheard.isEmpty();
-    }
-
-    boolean isOpen(long token) {
-        return openByToken.containsKey(token);
     }
 
     /** Notes that the process's bytes are arriving, but hold up its messages. */

@@ -60,7 +60,6 @@ final class Requests {
     private final PageRoom pageRoom;
     private final boolean forAnOperator;
     private final int maxOpenShares;
-    private final int wireVersion;
 
     /** The hash of an order that the access log has already, and that needs no second line when it is confirmed. No budget has room for more. */
     private byte[] lastTicketed = {};
@@ -73,9 +72,7 @@ final class Requests {
             RoomForShares room,
             Origins.OfSession origins,
             Referrals.OfSession referrals,
-            boolean forAnOperator,
-            int wireVersion) {
-        this.wireVersion = wireVersion;
+            boolean forAnOperator) {
         this.referrals = referrals;
         this.forAnOperator = forAnOperator;
         maxOpenShares = forAnOperator ? Shares.MAX_SHARES : MAX_SHARES;
@@ -139,7 +136,6 @@ final class Requests {
         new FeedRequests(
                         services.history(),
                         caller.identity(),
-                        wireVersion,
                         forAnOperator ? answer : closedShares.withholdingHistory(answer))
                 .take(request);
     }

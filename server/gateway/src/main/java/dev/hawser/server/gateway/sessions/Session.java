@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -56,7 +55,6 @@ final class Session implements Caller, Fetches.Reader {
     private final UnopenedWrites unopenedWrites;
     private final FrameStream frames;
     private final Committer committer;
-    private final LeaseProofs leaseProofs;
     private final TurnTaker turnTaker;
     private final RoomForShares room;
     private final Narrowings narrowings;
@@ -88,7 +86,6 @@ final class Session implements Caller, Fetches.Reader {
             String address,
             Identity identity,
             ToGateway.Hello hello,
-            int wireVersion,
             List<ShareEntry> shares,
             RoomForShares room,
             Consumer<Problem> dismiss) {
@@ -117,15 +114,12 @@ final class Session implements Caller, Fetches.Reader {
                 services.hold(shares, identity, hello.operator(), hello.role() != ToGateway.Hello.Role.SHORTCUT),
                 hello.resumePoints(),
                 !shortcut);
-        frames.suitClientOf(hello.newestVersion());
         this.committer = services.commits().newCommitter(this);
-        this.leaseProofs =
-                new LeaseProofs(services.fetches(), this, committer, hello, leaseWords, outlet.isWebSocket());
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
-        this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators, wireVersion);
+        this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators);
     }
 
     /** Takes a message that came in so many bytes. */
@@ -146,7 +140,6 @@ final class Session implements Caller, Fetches.Reader {
             }
         } else if (message instanceof ToGateway.Probe probe) {
             announcedSilenceMicros = 0;
-            leaseProofs.onProbe();
             frames.probed(probe.number());
             pulse(probe.number());
         } else if (message instanceof ToGateway.MayFallSilent notice) {
@@ -246,18 +239,7 @@ final class Session implements Caller, Fetches.Reader {
             return;
         }
         TurnIfDenied ifDenied = services.turns().ifDenied(turnTaker, submit, bytes);
-        if (leaseProofs.mayConcern(attempt)) {
-            leaseProofs.addTo(
-                    attempt, Answer.of(parts -> pass(submit, parts, bytes, ifDenied), why -> refuse(attempt, why)));
-        } else {
-            pass(submit, attempt.parts(), bytes, ifDenied);
-        }
-    }
-
-    private void pass(ToGateway.Submit submit, List<Part> parts, int bytes, @Nullable TurnIfDenied ifDenied) {
-        if (!closed) {
-            services.commits().submit(committer, submit, parts, bytes, ifDenied);
-        }
+        services.commits().submit(committer, submit, bytes, ifDenied);
     }
 
     private void refuse(Attempt attempt, Problem problem) {
@@ -268,7 +250,6 @@ final class Session implements Caller, Fetches.Reader {
         ShareEntry share = services.catalog().share(keep.share());
         if (share != null && identity.may(Right.WRITE, share.name())) {
             leaseWords.take(share, keep);
-            leaseProofs.onOwnToken(keep.token());
         } else {
             leaseWords.forget(keep.token());
         }

@@ -22,10 +22,21 @@ import org.jspecify.annotations.Nullable;
 record Greeting(Versions versions, long clusterId, int from, long run, int to, int loop, String address) {
     private static final int FIRST_WITH_THIS_LAYOUT = 8;
 
+    /** A query that names these is answered by every release that can read it. */
+    static final Versions ANY_VERSION = new Versions(FIRST_WITH_THIS_LAYOUT, Integer.MAX_VALUE);
+
     /** Asks only for the answering greeting. */
     static final int RUN_QUERY = -1;
 
     static final int MAX_BYTES = 1024;
+
+    Greeting speaking(Versions others) {
+        return new Greeting(others, clusterId, from, run, to, loop, address);
+    }
+
+    boolean isOfOlderRelease() {
+        return versions.newest() < Versions.CLUSTER.newest();
+    }
 
     byte[] encode() {
         var out = ByteBuffer.allocate(MAX_BYTES)
@@ -67,10 +78,10 @@ record Greeting(Versions versions, long clusterId, int from, long run, int to, i
 
     /** Returns why the server that hears this greeting must not talk to its speaker, or null. */
     @Nullable
-    String objection(int self, long ownClusterId) {
-        if (!versions.overlaps(Versions.CLUSTER)) {
+    String objection(int self, long ownClusterId, Versions spoken) {
+        if (!versions.overlaps(spoken)) {
             return "server %d speaks protocol %s, not %s: run releases that can work together"
-                    .formatted(self, Versions.CLUSTER, versions);
+                    .formatted(self, spoken, versions);
         }
         if (clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId) {
             return "server %d is in cluster %016x and server %d in cluster %016x: check their seeds and data folders"

@@ -24,7 +24,9 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +60,8 @@ public final class NettyMesh implements Mesh {
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
     private final SpareConnections spareConnections = new SpareConnections(this);
     private volatile long clusterId;
+    private volatile Versions spoken = Versions.CLUSTER;
+    private volatile boolean hasMetOlderRelease;
 
     /** Makes a mesh. The first loop takes the messages of senders that don't yet know better. */
     public NettyMesh(ServerConfig config, NettyLoop firstLoop, @Nullable ServerTls tls) {
@@ -217,6 +221,21 @@ public final class NettyMesh implements Mesh {
         this.clusterId = clusterId;
     }
 
+    /** From now on talks to no server of an earlier release. Returns false if it has already done so. */
+    public boolean keepToOwnRelease() {
+        spoken = new Versions(Versions.CLUSTER.newest(), Versions.CLUSTER.newest());
+        return !hasMetOlderRelease;
+    }
+
+    /** Asks servers at their listed addresses, and tells whether any that answers runs an earlier release. It blocks. */
+    public boolean findsOlderRelease(Map<Integer, String> addresses) {
+        addresses.forEach(this::locate);
+        List<CompletableFuture<Optional<Greeting>>> answers = addresses.keySet().stream()
+                .map(server -> RunQuery.greet(this, server))
+                .toList();
+        return answers.stream().flatMap(answer -> answer.join().stream()).anyMatch(Greeting::isOfOlderRelease);
+    }
+
     /** Notes a server's address from the directory. */
     public void locate(int server, String address) {
         addressBook.listed(server, address);
@@ -246,7 +265,7 @@ public final class NettyMesh implements Mesh {
     }
 
     Greeting greeting(int to, int loopIndex) {
-        return new Greeting(Versions.CLUSTER, clusterId, self, run, to, loopIndex, ownAddress);
+        return new Greeting(spoken, clusterId, self, run, to, loopIndex, ownAddress);
     }
 
     /** Connects to another server and greets it. The handler gets what comes back. */
@@ -279,7 +298,11 @@ public final class NettyMesh implements Mesh {
         if (!isServer(channel)) {
             return "a server needs a certificate from the servers' authority that names " + ServerTls.SERVER_URI;
         }
-        return heard.objection(self, ownClusterId);
+        String objection = heard.objection(self, ownClusterId, spoken);
+        if (objection == null && heard.loop() != Greeting.RUN_QUERY && heard.isOfOlderRelease()) {
+            hasMetOlderRelease = true;
+        }
+        return objection;
     }
 
     @Nullable

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.net.channel.Tagged;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A connection that only asks which run of a server is at its address. See {@link Runs}. */
@@ -12,7 +13,7 @@ final class RunQuery extends ChannelInboundHandlerAdapter {
     private static final long PATIENCE_MICROS = Micros.ofSeconds(2);
 
     private final NettyMesh mesh;
-    private final CompletableFuture<Long> answering = new CompletableFuture<>();
+    private final CompletableFuture<Optional<Greeting>> answering = new CompletableFuture<>();
 
     private RunQuery(NettyMesh mesh) {
         this.mesh = mesh;
@@ -20,24 +21,29 @@ final class RunQuery extends ChannelInboundHandlerAdapter {
 
     /** Completes with the run that answers, or with {@link Runs#NONE}. */
     static CompletableFuture<Long> ask(NettyMesh mesh, int server) {
+        return greet(mesh, server).thenApply(heard -> heard.map(Greeting::run).orElse(Runs.NONE));
+    }
+
+    /** Completes with the greeting of the server, whichever release it runs, if that answers. */
+    static CompletableFuture<Optional<Greeting>> greet(NettyMesh mesh, int server) {
         String address = mesh.addressBook().addressOf(server);
         if (address == null) {
-            return CompletableFuture.completedFuture(Runs.NONE);
+            return CompletableFuture.completedFuture(Optional.empty());
         }
         var query = new RunQuery(mesh);
         var loop = mesh.loops().get(0);
-        mesh.dial(loop, address, mesh.greeting(server, Greeting.RUN_QUERY), query)
+        mesh.dial(loop, address, mesh.greeting(server, Greeting.RUN_QUERY).speaking(Greeting.ANY_VERSION), query)
                 .addListener(connected -> {
                     if (!connected.isSuccess()) {
                         query.giveUp();
                     }
                 });
-        loop.schedule(PATIENCE_MICROS, query::giveUp);
+        loop.execute(() -> loop.schedule(PATIENCE_MICROS, query::giveUp));
         return query.answering;
     }
 
     private void giveUp() {
-        answering.complete(Runs.NONE);
+        answering.complete(Optional.empty());
     }
 
     @Override
@@ -53,8 +59,8 @@ final class RunQuery extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object read) {
         Greeting heard = Greeting.decode((Tagged) read);
-        if (mesh.objection(context.channel(), heard, mesh.clusterId()) == null) {
-            answering.complete(heard.run());
+        if (mesh.objection(context.channel(), heard.speaking(Greeting.ANY_VERSION), mesh.clusterId()) == null) {
+            answering.complete(Optional.of(heard));
         }
         context.close();
     }

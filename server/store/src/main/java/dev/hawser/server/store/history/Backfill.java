@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 
 /**
  * Fills the holes in a store's history from the other stores, one request at a time. A hole is left by a checkpoint that was installed in
@@ -97,15 +96,8 @@ final class Backfill {
 
     /** Tells whether a store that is up has yet to answer about one of its holes. */
     boolean mayFill(GroupHistory history) {
-        return groupsAwaiting(sourcesOf).contains(history.group);
-    }
-
-    /** Returns the groups with a hole about which one of these stores, up or not, has yet to answer. */
-    Set<Integer> groupsAwaiting(IntFunction<List<Integer>> storesOf) {
-        return questions(storesOf).stream()
-                .filter(question -> !answered.contains(question))
-                .map(question -> question.history.group)
-                .collect(Collectors.toSet());
+        return questions(sourcesOf).stream()
+                .anyMatch(question -> question.history.group == history.group && !answered.contains(question));
     }
 
     private List<Question> questions(IntFunction<List<Integer>> storesOf) {

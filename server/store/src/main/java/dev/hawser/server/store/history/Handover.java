@@ -44,7 +44,7 @@ public final class Handover {
 
     /** Tells whether the stores that held the retired groups are still needed. */
     boolean holdsUpMerge(Layout layout) {
-        if (poll.awaitsUpgrade() || retiredGroups(layout).findAny().isEmpty()) {
+        if (retiredGroups(layout).findAny().isEmpty()) {
             return false;
         }
         begin(layout);

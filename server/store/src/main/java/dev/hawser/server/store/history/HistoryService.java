@@ -26,7 +26,6 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -126,9 +125,7 @@ public final class HistoryService {
     private final AtomicReference<String> whyDropped = new AtomicReference<>("");
     private volatile @Nullable Consumers consumers;
     private volatile long awaitedUntilMicros = Long.MIN_VALUE;
-    private volatile boolean isBackfilling;
     private final CompletableFuture<IOException> diskFailure = new CompletableFuture<>();
-    private volatile Set<Integer> awaitingSoleSource = Set.of();
 
     /** Whether new blocks may be dropped if the disk has no room for them. */
     private volatile boolean isAllSpare;
@@ -220,7 +217,7 @@ public final class HistoryService {
         IntFunction<Handover> handoverOf =
                 group -> byGroup.computeIfAbsent(group, keeper -> new Handover(keeper, poll, loop, paths));
         return layout -> {
-            boolean mayBeRecovering = !catalog.lineage().leaps().isEmpty() && !poll.awaitsUpgrade();
+            boolean mayBeRecovering = !catalog.lineage().leaps().isEmpty();
             boolean areNeeded = handoverOf.apply(Merges.SURVIVOR).holdsUpMerge(layout);
             // Each must be asked at each tick, or it begins its wait again.
             for (int group : layout.dataGroups()) {
@@ -307,14 +304,7 @@ public final class HistoryService {
 
             @Override
             public boolean awaitsOthers(Layout layout) {
-                if (!poll.awaitsUpgrade()) {
-                    return handover.holdsUpMove(layout);
-                }
-                awaitedUntilMicros = loop.nowMicros() + silence.patienceMicros();
-                return report.shortage() == null
-                        && (unexamined.containsKey(group)
-                                || isBackfilling
-                                || !Collections.disjoint(kept, awaitingSoleSource));
+                return handover.holdsUpMove(layout);
             }
 
             @Override
@@ -400,7 +390,7 @@ public final class HistoryService {
     }
 
     private void handle(int server, ToHistory message) throws IOException {
-        if (message instanceof ToHistory.Read read && read.pattern().isEmpty() && tellsCoverage()) {
+        if (message instanceof ToHistory.Read read && read.pattern().isEmpty()) {
             send(ToHistory.ofLane(server, read.lane()), lacking(read.request(), historyOf(read.group())));
         } else if (message instanceof ToHistory.Read read) {
             var reader = new Waiting(server, read, loop.nowMicros() + silence.repeatMicros());
@@ -429,14 +419,8 @@ public final class HistoryService {
         }
     }
 
-    private boolean tellsCoverage() {
-        return catalog.clusterVersion() >= Coverage.FIRST_VERSION;
-    }
-
     private ToHistory lacking(long request, GroupHistory history) {
-        return tellsCoverage()
-                ? new ToHistory.Covering(request, coverageOf(history))
-                : new ToHistory.Lacking(request, history.wholeAfter());
+        return new ToHistory.Covering(request, coverageOf(history));
     }
 
     private Coverage coverageOf(GroupHistory history) {
@@ -521,8 +505,7 @@ public final class HistoryService {
         Layout layout = catalog.layout();
         return history.keepers == 0
                 && layout != null
-                && !HistorySources.holdersOf(history.group, layout).contains(paths.self())
-                && tellsCoverage();
+                && !HistorySources.holdersOf(history.group, layout).contains(paths.self());
     }
 
     /** A store that has just started may not have heard yet which others are up. */
@@ -556,10 +539,7 @@ public final class HistoryService {
             backfill.tick();
         }
         answerWaiting();
-        awaitingSoleSource =
-                backfill.groupsAwaiting(group -> HistorySources.givingUpSoleReplica(group, catalog.layout()));
-        isBackfilling = backfill.isBusy();
-        boolean fetching = isBackfilling || examined.size() < unexamined.size();
+        boolean fetching = backfill.isBusy() || examined.size() < unexamined.size();
         if (++ticks % REPORT_TICKS == 0
                 || hasNewAnswers
                 || fetching != report.fetching()
@@ -581,7 +561,7 @@ public final class HistoryService {
         lastCopy.tick(retention.hasSmallDisk(), retention.isLimitedByDisk());
         isAllSpare = lastCopy.isAllSpare();
         attempt(() -> retention.trim(lastCopy, notes));
-        if (tellsCoverage()) {
+        if (catalog.layout() != null) {
             attempt(() -> notes.save(isAllSpare));
         }
         if (retention.isOverRoom() && !refusesWrites()) {
@@ -617,12 +597,8 @@ public final class HistoryService {
         if (layout != null && !all.isEmpty()) {
             Map<Integer, ToHistory.Holdings> answers = poll.currentSince(Long.MIN_VALUE);
             answers.put(paths.self(), holdings(0));
-            IntFunction<List<Integer>> holdersOf = group -> HistorySources.holdersOf(group, layout).stream()
-                    .filter(store -> store == paths.self() || !poll.awaitsUpgrade())
-                    .toList();
-            long lostBefore = poll.awaitsUpgrade()
-                    ? KnownLoss.lostBefore(layout, lineage, holdersOf, answers)
-                    : knownLoss.update(layout, lineage);
+            IntFunction<List<Integer>> holdersOf = group -> HistorySources.holdersOf(group, layout);
+            long lostBefore = knownLoss.update(layout, lineage);
             lags = new ConsumerLags(layout.highestGroup(), holdersOf, answers, lostBefore);
         }
         long now = clock.now();

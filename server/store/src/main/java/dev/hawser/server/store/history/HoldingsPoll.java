@@ -43,12 +43,6 @@ final class HoldingsPoll {
         offset = loop.random().nextLong();
     }
 
-    /** Tells whether an upgrade has yet to reach some server, so that none can be asked. Any thread may ask. */
-    boolean awaitsUpgrade() {
-        int version = catalog.clusterVersion();
-        return version != 0 && version < Coverage.FIRST_VERSION;
-    }
-
     /** Any thread may ask. */
     Lineage lineage() {
         return catalog.lineage();
@@ -66,7 +60,7 @@ final class HoldingsPoll {
     void tick(boolean isNeeded) {
         long now = loop.nowMicros();
         boolean isHurried = now < hurriedUntilMicros;
-        if ((isHurried || (isNeeded && now >= dueMicros)) && catalog.clusterVersion() >= Coverage.FIRST_VERSION) {
+        if ((isHurried || (isNeeded && now >= dueMicros)) && catalog.layout() != null) {
             dueMicros = now + paths.silence().microsOf(PERIOD_TICKS);
             var question = new ToHistory.AskHoldings(now + offset, isHurried);
             HistorySources.of(1, catalog.layout(), paths)

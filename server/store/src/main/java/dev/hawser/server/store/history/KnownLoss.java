@@ -39,7 +39,7 @@ final class KnownLoss {
         return lostBefore;
     }
 
-    static long lostBefore(
+    private static long lostBefore(
             Layout layout, Lineage lineage, IntFunction<List<Integer>> holdersOf, Map<Integer, Holdings> answers) {
         return IntStream.rangeClosed(1, layout.highestGroup())
                 .mapToLong(group -> HoldingsPoll.coverageOf(group, holdersOf.apply(group), answers)

@@ -56,7 +56,7 @@ final class LastCopy {
 
     /** Tells whether no consumer holds anything back, so that new blocks need not be written either. */
     boolean isAllSpare() {
-        return unreadAfter.orElse(0) == Long.MAX_VALUE || poll.awaitsUpgrade();
+        return unreadAfter.orElse(0) == Long.MAX_VALUE;
     }
 
     boolean isSpare(int group, Summary blocks) {

@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * <p>The commits that a recovery has lost count as lying at its gap. So a reader that wants all up to a moment among them meets that gap.
  */
 record TimeSearch(GroupHistory history, ToHistory.FindTime find, Catalog catalog) {
-    /** An earlier gateway would let a client of version 8 start after the gap. */
-    private static final int FIRST_VERSION_WITH_LOST_MOMENTS = 10;
-
     /** Takes whether the holes before the last run may yet be filled, and the answer for a moment that is not in the history. */
     ToHistory answer(boolean mayBeMended, ToHistory lacking) throws IOException {
         List<GroupHistory.Run> runs = history.runs();
@@ -57,8 +54,7 @@ record TimeSearch(GroupHistory history, ToHistory.FindTime find, Catalog catalog
 
     /** Tells whether the batch is the leap of the recovery that has left the gap between two runs. */
     private boolean followsLoss(Summary batch, GroupHistory.Run run, GroupHistory.Run next) {
-        return catalog.clusterVersion() >= FIRST_VERSION_WITH_LOST_MOMENTS
-                && batch.hasLeap()
+        return batch.hasLeap()
                 && run.settled() - batch.endTime() < Lineage.LEAP_MICROS
                 && catalog.lineage().marksLoss(run.settled(), next.startTime());
     }

@@ -203,11 +203,11 @@ final class AttemptScheduler implements Bundles.Host {
             turns.leave(attempt.id(), turnRequest);
         };
         ToGroup.Check.Order order = message.order();
-        if (order != null && order.storeSet() < oldestStoreSet()) {
+        if (order.storeSet() < oldestStoreSet()) {
             answer.accept(Voter.onReadOnlyOfOldRound());
             return;
         }
-        long time = order == null ? 0 : Math.max(order.time(), order.isAlone() ? state.last() + 1 : 0);
+        long time = Math.max(order.time(), order.isAlone() ? state.last() + 1 : 0);
         check(new Check(lane, id, 0), attempt, message.movedIn(), time, answer);
     }
 

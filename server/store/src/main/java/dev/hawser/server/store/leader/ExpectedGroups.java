@@ -49,7 +49,6 @@ final class ExpectedGroups {
     void tick() {
         if (context.group() == Findings.ARBITER
                 && state.mostGroups() > context.roster().highestGroup()
-                && context.roster().clusterVersion() >= ToGroup.GroupsCounted.FIRST_VERSION
                 && context.nowMicros() - quietSinceMicros
                         >= context.paths().silence().patienceMicros()) {
             question = context.loop().random().nextLong() | 1;

@@ -64,7 +64,7 @@ final class IndexReader {
      * Logs each order, so that no later leader answers from an index that it has dropped. Writers wait for an index that is enforced, so one
      * is added only once it has been built. But every group enforces one that is split, so that its writers wait until that is over.
      */
-    void enforce(Indexes ordered, int clusterVersion) {
+    void enforce(Indexes ordered) {
         this.ordered = ordered;
         Indexes logged = state.uniqueIndexes();
         Indexes wanted = ordered.enforcedBy(context.group());
@@ -76,9 +76,7 @@ final class IndexReader {
                                         ? logged.all().contains(entry) || whole(entry.serial()) != null
                                         : logged.all().contains(entry) && logged.orderedAt() == ordered.orderedAt()))
                         .toList());
-        boolean mayBeLogged =
-                ready.all().containsAll(wanted.all()) || clusterVersion >= Indexes.FIRST_VERSION_LOGGING_EVERY_ORDER;
-        if (mayBeLogged && !logged.orLater(ready).equals(logged) && !batcher.isFull()) {
+        if (!logged.orLater(ready).equals(logged) && !batcher.isFull()) {
             batcher.log(new Command.EnforceIndexes(ready), Batcher.Haste.NEXT, Batcher.Callback.NONE);
         }
     }

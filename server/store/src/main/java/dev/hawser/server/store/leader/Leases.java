@@ -135,12 +135,11 @@ final class Leases {
                     && walk.key().equals(LeaseNote.keyFor(note.entry()))
                     && Arrays.equals(note.object(), walk.value())) {
                 Held held = before.remove(note);
-                // The commit of a note is a word of its holder. A leader that cannot ask may have missed any later one.
-                long heardAt = held == null && !polls.canAsk() ? context.clock().now() : walk.time();
+                // The commit of a note is a word of its holder.
                 held = held != null
                         ? held
                         : new Held(new LeaseHolders.Holder(share, note.token()), removals.of(share, note));
-                holders.learn(new HolderSilence(held.holder, heardAt, 0, false));
+                holders.learn(new HolderSilence(held.holder, walk.time(), 0, false));
                 found.add(held.holder);
                 now.put(note, held);
             }

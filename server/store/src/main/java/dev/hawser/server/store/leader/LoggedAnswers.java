@@ -65,10 +65,7 @@ final class LoggedAnswers {
 
     void tellConsumers(int server, ToGroup.AskConsumers ask) {
         if (!batcher.isFull()) {
-            long timeOfDayMicros =
-                    context.roster().clusterVersion() < ToHistory.Consumers.FIRST_VERSION_WITH_TIME_OF_DAY
-                            ? 0
-                            : context.loop().wallMicros();
+            long timeOfDayMicros = context.loop().wallMicros();
             batcher.log(
                     ask.change() == null ? null : new Command.ChangeConsumer(ask.change()),
                     Haste.NEXT,

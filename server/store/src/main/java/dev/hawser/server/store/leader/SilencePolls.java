@@ -29,13 +29,8 @@ final class SilencePolls {
         this.context = context;
     }
 
-    /** Servers of the release before cannot be asked. Until all are upgraded, a poll ends at once and brings nothing. */
-    boolean canAsk() {
-        return context.roster().clusterVersion() >= ToServer.AskSilences.SINCE;
-    }
-
     boolean canHoldersBeHeard() {
-        return canAsk() ? !listening.isEmpty() : context.paths().liveness().isAnyGatewayServing();
+        return !listening.isEmpty();
     }
 
     boolean mayHoldersBeReconnecting() {
@@ -47,15 +42,13 @@ final class SilencePolls {
     }
 
     void begin(List<HolderSilence> known) {
-        if (canAsk()) {
-            latest = Math.max(latest + 1, context.clock().now());
-            ageTicks = 0;
-            awaited.addAll(listening);
-            context.roster().servers().stream()
-                    .filter(context.paths().liveness()::isUp)
-                    .forEach(awaited::add);
-            context.sendToAllServers(new ToServer.AskSilences(context.group(), latest, known));
-        }
+        latest = Math.max(latest + 1, context.clock().now());
+        ageTicks = 0;
+        awaited.addAll(listening);
+        context.roster().servers().stream()
+                .filter(context.paths().liveness()::isUp)
+                .forEach(awaited::add);
+        context.sendToAllServers(new ToServer.AskSilences(context.group(), latest, known));
     }
 
     void onAnswer(int server, ToGroup.Silences answer) {
@@ -71,7 +64,7 @@ final class SilencePolls {
     }
 
     void tick() {
-        boolean isYetToLearn = canAsk() && (latest == 0 || isUnderWay());
+        boolean isYetToLearn = latest == 0 || isUnderWay();
         calmTicks = canHoldersBeHeard() || isYetToLearn ? calmTicks + 1 : 0;
         if (isUnderWay() && ++ageTicks >= PATIENCE_TICKS) {
             if (listening.removeAll(awaited)) {

@@ -180,13 +180,9 @@ final class VoteExchange {
         }
     }
 
-    /** While some server is too old to park a wide attempt, that holds its shares still until it is decided. */
     private void park(Prepared prepared, Exchange exchange) {
-        boolean isWide = prepared.isWide();
-        if (!isWide || context.roster().clusterVersion() >= Command.Park.WIDE_SINCE) {
-            exchange.parking = true;
-            batcher.log(new Command.Park(prepared.id(), isWide), Haste.NEXT, Batcher.Callback.NONE);
-        }
+        exchange.parking = true;
+        batcher.log(new Command.Park(prepared.id(), prepared.isWide()), Haste.NEXT, Batcher.Callback.NONE);
     }
 
     private Stream<Integer> missingGroups(Prepared prepared, Exchange exchange) {

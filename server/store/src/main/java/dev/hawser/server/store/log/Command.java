@@ -113,8 +113,6 @@ public sealed interface Command {
      */
     record Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author, long timeOfDayMicros)
             implements Command {
-        public static final int FIRST_VERSION_WITH_TIME_OF_DAY = 9;
-
         public Prepare(List<Integer> groups, Attempt attempt, long proposal, Author author) {
             this(groups, attempt, proposal, author, 0);
         }
@@ -205,8 +203,6 @@ public sealed interface Command {
      * @param isWide whether they give only the bounds of the shares that it writes elsewhere
      */
     record Park(AttemptId attempt, boolean isWide) implements Command {
-        public static final int WIDE_SINCE = 9;
-
         public Park(AttemptId attempt) {
             this(attempt, false);
         }

@@ -128,7 +128,6 @@ public final class Decider {
         private int fedBytes;
         private int deletes;
         private long votesDateMicros;
-        private boolean isReadOfNoteProof;
 
         private Draft(Effort effort, long earliestProposal) {
             rules = new Rules(decided, effort, earliestProposal);
@@ -138,11 +137,6 @@ public final class Decider {
         /** See {@link Command.Prepare#timeOfDayMicros}. */
         public void dateVotes(long timeOfDayMicros) {
             votesDateMicros = timeOfDayMicros;
-        }
-
-        /** See {@link LeasedEntries}. */
-        public void takeReadersOfNotesForHolders() {
-            isReadOfNoteProof = true;
         }
 
         /** Denies the attempts that would grow the data. */
@@ -244,7 +238,7 @@ public final class Decider {
             if (isClear(attempt)) {
                 return vote(command, id, true);
             }
-            Attempt breaking = leased.withEndsOfLeases(attempt, isReadOfNoteProof);
+            Attempt breaking = leased.withEndsOfLeases(attempt);
             return vote(breaking == null ? command : command.with(breaking), id, false);
         }
 

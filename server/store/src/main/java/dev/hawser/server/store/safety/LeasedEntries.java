@@ -4,7 +4,6 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
@@ -23,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt is the holder's only if it writes the note, or guards the note's token. A read of the note proves nothing, as anybody may
  * look. A delete of the entry ends the lease whoever makes it.
- *
- * <p>A gateway adds that guard for an older client. While older gateways may be running, which do not, a read must pass for proof.
  */
 final class LeasedEntries {
     private static final byte[] PREFIX = LeaseNote.KEYS.from().bytes();
@@ -68,12 +65,12 @@ final class LeasedEntries {
 
     /** Returns the attempt with a delete of the note of each lease that it breaks, or null if it breaks none. */
     @Nullable
-    Attempt withEndsOfLeases(Attempt attempt, boolean isReadProof) {
+    Attempt withEndsOfLeases(Attempt attempt) {
         List<Part> parts = null;
         for (int i = 0; i < attempt.parts().size(); i++) {
             Part part = attempt.parts().get(i);
             watchForNotes(part);
-            Set<Key> broken = mayHaveNotes(part.share()) ? notesBrokenBy(part, isReadProof) : Set.of();
+            Set<Key> broken = mayHaveNotes(part.share()) ? notesBrokenBy(part) : Set.of();
             if (!broken.isEmpty()) {
                 List<Write> writes = new ArrayList<>(part.writes());
                 broken.forEach(note -> writes.add(new Change.Delete(note)));
@@ -84,13 +81,8 @@ final class LeasedEntries {
         return parts == null ? null : attempt.withParts(parts);
     }
 
-    private Set<Key> notesBrokenBy(Part part, boolean isReadProof) {
+    private Set<Key> notesBrokenBy(Part part) {
         Set<Key> held = new TreeSet<>();
-        for (Span read : isReadProof ? part.reads() : List.<Span>of()) {
-            if (read instanceof Key key && LeaseNote.KEYS.contains(key)) {
-                held.add(key);
-            }
-        }
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.Matches proof
                     && LeaseNote.KEYS.contains(proof.key())

@@ -146,7 +146,9 @@ class CostlyAttemptsTest {
     }
 
     private void check(Attempt attempt) {
-        leader.handle(LoneServer.ID, new ToGroup.Check(0, attempt, List.of()));
+        leader.handle(
+                LoneServer.ID,
+                new ToGroup.Check(0, attempt, List.of(), new ToGroup.Check.Order(0, Integer.MAX_VALUE, false)));
     }
 
     private void askForTurn(long birth, List<Span> reads) {
