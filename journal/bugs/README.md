@@ -540,7 +540,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
-| [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | partly fixed |
+| [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | fixed |
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
 | [An earlier release calls a newer recovery's file damaged](an-old-release-calls-a-new-recovery-damaged.md) | a trial with mixed releases | broken promise | fixed |
