@@ -28,7 +28,7 @@ async function start(name: string) {
   const share = await hawser.create(name);
   const cranes = share
     .map<Crane>('cranes')
-    .withShape({ nextFree: 'number', jobs: 'number', note: 'string', waits: 'number?' });
+    .withShape({ nextFree: 'number', jobs: 'integer', note: 'string', waits: 'number?' });
   await hawser.transact((tx) => cranes.put(tx, 'QC1', { nextFree: 0, jobs: 0 }));
   return { hawser, share, cranes };
 }
@@ -124,6 +124,7 @@ test('mistakes and excesses are refused clearly', async () => {
   await expect(run({ add: { waits: 1 } })).rejects.toThrow('null plus 1 has no value. Use orElse');
   // @ts-expect-error It has no such step.
   await expect(run({ inc: { jobs: 1 } })).rejects.toThrow("it has 'inc'");
+  await expect(run({ add: { jobs: 0.5 } })).rejects.toThrow("'jobs' cannot take a value of type double");
   await expect(run({ add: { jobs: NaN } })).rejects.toThrow('NaN is no finite number');
   const long = Array.from({ length: 70 }).reduce<ReturnType<typeof field>>((sum) => sum.plus(1), field('jobs'));
   await expect(run({ set: { jobs: long } })).rejects.toThrow('Split it');

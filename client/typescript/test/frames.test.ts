@@ -1,3 +1,4 @@
+import { encodeObject } from '../src/values/objects.js';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { InDoubtError } from '../src/index.js';
 import { ShareCopy } from '../src/view/share-copy.js';
@@ -257,6 +258,21 @@ test('a body that meets a doubt waits for it, even if it swallows the error', as
   await gateway.commit(id, 300);
 
   expect(await outcome).toMatchObject({ status: 'committed', value: false, runs: 2 });
+});
+
+test('so does a blind delete, since the commit in doubt may bring a field that its program does not know', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  await gateway.entry(1, 150, doubtOn('a'));
+  await gateway.endFrame(200);
+
+  const outcome = hawser.tryTransact((tx) => yard.withShape('string').delete(tx, 'a')).catch((error: unknown) => error);
+  await gateway.endFrame(210);
+  expect(gateway.sent('submit')).toEqual([]);
+  await gateway.entry(1, 250, { ...putSlot('a', ''), kind: 'put', object: encodeObject({ hazard: 1 }) }, endDoubt);
+  await gateway.endFrame(300);
+  await gateway.commit(gateway.sent('submit')[0]!.id, 300);
+
+  expect(String(await outcome)).toContain("It would lose 'hazard'");
 });
 
 test('a commit is reported only once the view has it', async () => {

@@ -139,12 +139,13 @@ describe('a misspelt field', () => {
 
 test.for<[object, string]>([
   [{ kg: '2' }, "number at '/kg', but the value has string"],
-  [{ kg: 2n ** 60n }, 'could not read 1152921504606846976 back'],
-  [{ id: 1.5 }, 'could not read 1.5 back'],
+  [{ kg: 2n ** 60n }, 'cannot hold 1152921504606846976'],
+  [{ id: 1.5 }, 'cannot hold 1.5'],
+  [{ lifts: 1.5 }, "integer at '/lifts', which cannot hold 1.5"],
   [{ kg: null }, "declare it 'number?'"],
 ])('no write stores what its shape could not read: %o', ([set, complaint]) => {
-  const { local, boxes } = storing({ a: { kg: 1, id: 1, owner: 'Ada' } });
-  const shaped = boxes.withShape({ kg: 'number', id: 'bigint' });
+  const { local, boxes } = storing({ a: { kg: 1, id: 1, lifts: 1, owner: 'Ada' } });
+  const shaped = boxes.withShape({ kg: 'number', id: 'bigint', lifts: 'integer' });
 
   expect(() => local.run((tx) => shaped.update(tx, 'a', { set }))).toThrow(complaint);
   expect(() => local.run((tx) => shaped.put(tx, 'a', { ...shaped.require(tx, 'a'), ...set }))).toThrow(complaint);

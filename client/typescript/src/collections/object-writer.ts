@@ -17,7 +17,7 @@ import {
 import { KEY_CODECS, LEASE_NOTES, noteKeyOf, prefixOf } from '../values/collection-keys.js';
 import type { Origin } from '../values/marks.js';
 import { difference, namesIn, objectOf, patchOf, PLAIN_FIELD, valueIn } from '../values/objects.js';
-import { holdsRecords } from '../values/shape.js';
+import { holdsRecords, nameOf } from '../values/shape.js';
 import { encodeValue, hasParts, topOf } from '../values/values.js';
 import { ComputedUpdate, explaining } from './computed-update.js';
 import { guardUpdate } from './update-guard.js';
@@ -118,7 +118,7 @@ export class ObjectWriter {
       if (field?.isRequired && value.length <= 1 && !value[0])
         throw refusalAt(
           site,
-          `It removes '${textOfKey(name)}'. If that field may be missing, declare it '${field.kind}?'.`,
+          `It removes '${textOfKey(name)}'. If that field may be missing, declare it '${nameOf(field)}?'.`,
         );
     }
     const mayRemoveRecords = (name: Key) =>
@@ -158,7 +158,8 @@ export class ObjectWriter {
     if (site.layout?.kind === 'any') return;
     const extended = this.#lookAtStored(names);
     if (writer.isUnseen(site.key)) {
-      if (extended.length > 0) writer.dependOn(site.key);
+      // A commit in doubt may lie before the snapshot, where the leader does not look.
+      if (extended.length > 0 || (!isGuarded && writer.base.isInDoubt(site.key))) writer.dependOn(site.key);
       else if (!isGuarded) tx.unknownFields.onBlindRemoval(writer, site, this.prefix);
     }
     if (extended.length > 0 && !site.layout) throw missingShape(site, this.#examples([]));

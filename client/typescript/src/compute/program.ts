@@ -120,7 +120,7 @@ export class Program {
 
   #typeOf(name: Key): readonly [number, string] {
     const declared = layoutOfField(this.layout, name);
-    const type = declared && TYPES[declared.kind];
+    const type = declared && TYPES[declared.isInteger ? 'bigint' : declared.kind];
     if (!type) throw new TypeError(`the shape has no number, instant or duration at '${textOfKey(name)}'`);
     return type;
   }

@@ -4,6 +4,7 @@ import type { Decimal, Duration, Instant, Ref, Uuid } from './types.js';
 interface Scalars {
   string: string;
   number: number;
+  integer: number;
   bigint: bigint;
   boolean: boolean;
   bytes: Uint8Array;
@@ -75,13 +76,15 @@ type Flat<T> = { [Name in keyof T]: T[Name] } & {};
 export type ValueOf<V, S> = unknown extends V ? Shaped<S> : V;
 
 /** What a value can be. */
-export type ValueKind = keyof Scalars | 'collection' | 'record';
+export type ValueKind = Exclude<keyof Scalars, 'integer'> | 'collection' | 'record';
 
 /** A shape that has been checked, with its fields' names as they are stored. */
 export interface Layout {
   readonly kind: ValueKind | 'any';
   /** Whether it is a primitive without a `?`. */
   readonly isRequired?: boolean;
+  /** Whether it is a number that must be whole, as Java could not read a fraction as an `int` or a `long`. */
+  readonly isInteger?: boolean;
   readonly element?: Layout;
   readonly key?: Layout | undefined;
   readonly fields?: ReadonlyMap<Key, Layout>;
@@ -95,6 +98,7 @@ const NAMES = [
   'any',
   'string',
   'number',
+  'integer',
   'bigint',
   'boolean',
   'bytes',
@@ -105,14 +109,15 @@ const NAMES = [
   'ref',
 ] as const;
 
-const PRIMITIVES = ['number', 'bigint', 'boolean'] as const;
+const PRIMITIVES = ['number', 'integer', 'bigint', 'boolean'] as const;
 
 const signatureOf = (names: Iterable<Key>): string => [...names].sort().join('\0');
 
 /** A shape may contain itself, through a getter. */
 export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): Layout {
   const kind = typeof shape === 'string' && NAMES.find((name) => name === shape || `${name}?` === shape);
-  if (kind) return { kind, isRequired: PRIMITIVES.some((name) => name === shape) };
+  const isRequired = PRIMITIVES.some((name) => name === shape);
+  if (kind) return kind === 'integer' ? { kind: 'number', isRequired, isInteger: true } : { kind, isRequired };
   if (Array.isArray(shape) && (shape.length === 1 || shape.length === 2)) {
     const [element, key] = shape.map((part) => layoutOf(part, begun)).reverse();
     return { kind: 'collection', element: element!, key };
@@ -131,6 +136,9 @@ export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): La
   return layout;
 }
 
+/** Returns what a shape calls a scalar. */
+export const nameOf = ({ kind, isInteger }: Layout): string => (isInteger ? 'integer' : kind);
+
 /** Tells whether a value of the layout can be or hold a record whose fields it names. */
 export const holdsRecords = (layout: Layout | undefined): boolean =>
   layout !== undefined && (layout.kind === 'record' || holdsRecords(layout.element) || holdsRecords(layout.key));
@@ -144,7 +152,7 @@ export function missingPrimitive(layout: Layout, fields: ReadonlyMap<Key, unknow
     .map((other) => `'${textOfKey(other)}'`);
   return (
     `The record lacks '${textOfKey(name!)}', and has ${unknown.join(', ')}, which the shape lacks. ` +
-    `Correct the name in the shape, or if the field may be missing, declare it '${missing.kind}?'.`
+    `Correct the name in the shape, or if the field may be missing, declare it '${nameOf(missing)}?'.`
   );
 }
 

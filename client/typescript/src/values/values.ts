@@ -21,6 +21,7 @@ import {
   layoutOfField,
   layoutOfKey,
   missingPrimitive,
+  nameOf,
   type ValueKind,
 } from './shape.js';
 import { Decimal, Duration, Instant, Opaque, Ref, revived, Uuid } from './types.js';
@@ -150,12 +151,12 @@ class Encoder {
     this.#open.pop();
     const [kind, declared] = [KINDS[encoded[0]!], at.layout?.kind];
     if ((typeof value === 'number' || typeof value === 'bigint') && (declared === 'number' || declared === 'bigint')) {
-      const fits =
-        declared === 'bigint'
-          ? Number.isInteger(Number(value))
-          : typeof value === 'number' || Number.isSafeInteger(Number(value));
-      if (fits) return encoded;
-      throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', and could not read ${value} back.`);
+      const isFraction = typeof value === 'number' && !Number.isInteger(value);
+      const mustBeSafe = declared === 'number' && (typeof value === 'bigint' || at.layout!.isInteger);
+      if (mustBeSafe ? Number.isSafeInteger(Number(value)) : declared === 'number' || !isFraction) return encoded;
+      throw new TypeError(
+        `The shape has ${nameOf(at.layout!)} at '${textOfKey(at.path)}', which cannot hold ${value}.`,
+      );
     }
     if (!kind || !declared || declared === 'any' || declared === kind) return encoded;
     throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', but the value has ${kind}.`);

@@ -108,7 +108,7 @@ test('with a shape, an optional field can be left out', async () => {
     state: 'string',
     eta: 'instant?',
     fee: 'number?',
-    lifts: [{ crane: 'string', count: 'number' }],
+    lifts: [{ crane: 'string', count: 'integer' }],
   });
   await hawser.transact((tx) => calls.put(tx, 'a', { state: 'DUE', eta: new Instant(5), fee: 1, lifts: [] }));
 

@@ -1,6 +1,6 @@
 import { Hawser, type Shaped } from '@hawser/client';
 
-export const CONTAINER = { number: 'string', status: 'string', weightKg: 'number', note: 'string?' } as const;
+export const CONTAINER = { number: 'string', status: 'string', weightKg: 'integer', note: 'string?' } as const;
 export type Container = Shaped<typeof CONTAINER>;
 
 export async function loadShip(addresses: string): Promise<boolean> {

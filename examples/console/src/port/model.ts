@@ -3,7 +3,7 @@ import type { Shape, Shaped, Share } from '@hawser/client';
 // The same records as in the Java package dev.hawser.demo.harbour, whose cranes and carriers share these objects.
 
 /** A container. It is stored under the slot that it stands in, and an empty slot has no object. */
-const BOX = { number: 'string', line: 'string', weightKg: 'number', celsius: 'number?', movedBy: 'string' } as const;
+const BOX = { number: 'string', line: 'string', weightKg: 'integer', celsius: 'number?', movedBy: 'string' } as const;
 export type Box = Shaped<typeof BOX>;
 
 /** A job on a crane's schedule, where its id is its container's number. */
