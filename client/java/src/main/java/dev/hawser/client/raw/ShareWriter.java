@@ -175,7 +175,10 @@ public final class ShareWriter implements ShareReader {
      * If a later one has another field, the body runs again. The write stays blind otherwise.
      */
     public void removesOnly(Key key, KnownFields known) {
-        if (!hasRead(key)) {
+        if (base.firstInDoubt(key) != null) {
+            // The commit in doubt may be older than the snapshot, so neither this copy nor the leader would show its fields.
+            dependOn(key);
+        } else if (!hasRead(key)) {
             removals = removals == null ? new BlindRemovals() : removals;
             removals.add(key, known);
         }

@@ -3,6 +3,7 @@ package dev.hawser.client.raw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.InDoubtException;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
@@ -23,6 +24,20 @@ class ShareWriterTest {
 
     private final ShareCopy base = with(ShareCopy.of("yard", 0, Pages.EMPTY), ONE, "b", "d", "f");
     private final ShareWriter share = new ShareWriter(base, key -> {});
+
+    @Test
+    void aBlindRemovalOfAKeyInDoubtWaitsLikeARead() {
+        var id = new TxId(0, 1, 1);
+        var doubt = new Change.Put(Doubt.keyOf(id, 1), new Doubt(id, List.of(Key.of("d")), List.of()).toObject());
+        List<Key> awaited = new ArrayList<>();
+        var share = new ShareWriter(ShareCopy.of("yard", 0, base.pages().with(List.of(doubt))), awaited::add);
+
+        share.removesOnly(Key.of("b"), KnownFields.ofRecord());
+        share.removesOnly(Key.of("d"), KnownFields.ofRecord());
+
+        assertThat(awaited).containsExactly(Key.of("d"));
+        assertThat(share.spansRead()).containsExactly(Key.of("d"));
+    }
 
     @Test
     void scanThatStopsEarlyReadsOnlyAsFarAsItGot() {

@@ -3,6 +3,8 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import dev.hawser.TransactionOptions;
 import dev.hawser.AbortReason;
 import dev.hawser.DroppedFields;
 import dev.hawser.Hawser;
@@ -199,6 +201,15 @@ class UnknownFieldsTest extends TwoProcesses {
 
         assertThat(newer(berth).values(us.snapshot())).containsExactly(new NewBox("X", 5, "class 3"));
         assertThat(gate.size(us.snapshot())).isOne();
+    }
+
+    @Test
+    void theOutlineOfALongTransactionNeedNotStoreWhatItRemoves() throws Exception {
+        var options = TransactionOptions.DEFAULT.longRunning(Duration.ofSeconds(5), tx -> older(yard).delete(tx, "a"));
+
+        us.run(options, tx -> older(yard).moveTo(tx, "a", older(berth)));
+
+        assertThat(newer(berth).values(us.snapshot())).containsExactly(X);
     }
 
     @Test
