@@ -176,7 +176,8 @@ public final class ShareWriter implements ShareReader {
      */
     public void removesOnly(Key key, KnownFields known) {
         if (base.firstInDoubt(key) != null) {
-            // The commit in doubt may be older than the snapshot, so neither this copy nor the leader would show its fields.
+            // The commit in doubt may be older than the snapshot, so neither this copy nor the leader would show its
+            // fields.
             dependOn(key);
         } else if (!hasRead(key)) {
             removals = removals == null ? new BlindRemovals() : removals;

@@ -3,7 +3,6 @@ package dev.hawser.client.raw;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.InDoubtException;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
@@ -13,6 +12,7 @@ import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.KnownFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -3,8 +3,6 @@ package dev.hawser.testkit.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
-import dev.hawser.TransactionOptions;
 import dev.hawser.AbortReason;
 import dev.hawser.DroppedFields;
 import dev.hawser.Hawser;
@@ -16,7 +14,9 @@ import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -205,7 +205,8 @@ class UnknownFieldsTest extends TwoProcesses {
 
     @Test
     void theOutlineOfALongTransactionNeedNotStoreWhatItRemoves() throws Exception {
-        var options = TransactionOptions.DEFAULT.longRunning(Duration.ofSeconds(5), tx -> older(yard).delete(tx, "a"));
+        var options = TransactionOptions.DEFAULT.longRunning(
+                Duration.ofSeconds(5), tx -> older(yard).delete(tx, "a"));
 
         us.run(options, tx -> older(yard).moveTo(tx, "a", older(berth)));
 
