@@ -16,7 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The commit of torture's {@code LargeTransactionTest}, here with the demand that rests on time. */
 class LargeCommitTest {
@@ -28,15 +28,15 @@ class LargeCommitTest {
 
     /** Work takes no time here, so the stores' threads are held up. On starved cores, this commit has done so for 1.75 s. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 700, 1_750})
-    void eighteenMegabytesOverThreeGroupsCauseNoElection(int busyMillis) {
+    @CsvSource({"0, 3", "1750, 1", "1750, 2", "1750, 3"})
+    void eighteenMegabytesOverThreeGroupsCauseNoElection(int busyMillis, int busyLeaders) {
         var operator = new Operator(story);
         SimulatedClient planner = story.connect();
         SimulatedClient console = story.connect();
         List<Integer> termsBefore = terms(operator.awaitStatus(ClusterStatus::settled));
         Set<Integer> busy = new HashSet<>();
         story.cluster.meshes().tap((from, to, message) -> {
-            if (to.kind() == Mailbox.Kind.RAFT && message.length > BULK_BYTES && busy.add(from)) {
+            if (to.kind() == Mailbox.Kind.RAFT && message.length > BULK_BYTES && busy.size() < busyLeaders && busy.add(from)) {
                 List.of("store-0", "store-1")
                         .forEach(loop -> story.cluster.server(from).process().stall(loop, Micros.ofMillis(busyMillis)));
             }
@@ -56,7 +56,7 @@ class LargeCommitTest {
         assertThat(story.shares)
                 .allMatch(
                         share -> manifest(console, share).size(console.hawser().snapshot()) == OBJECTS_PER_SHARE);
-        assertThat(busy).as("the leaders that were held up").hasSize(3);
+        assertThat(busy).as("the leaders that were held up").hasSize(busyLeaders);
         assertThat(terms(operator.awaitStatus(ClusterStatus::settled))).isEqualTo(termsBefore);
     }
 
