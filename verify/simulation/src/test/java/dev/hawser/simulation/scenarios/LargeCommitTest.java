@@ -36,7 +36,10 @@ class LargeCommitTest {
         List<Integer> termsBefore = terms(operator.awaitStatus(ClusterStatus::settled));
         Set<Integer> busy = new HashSet<>();
         story.cluster.meshes().tap((from, to, message) -> {
-            if (to.kind() == Mailbox.Kind.RAFT && message.length > BULK_BYTES && busy.size() < busyLeaders && busy.add(from)) {
+            if (to.kind() == Mailbox.Kind.RAFT
+                    && message.length > BULK_BYTES
+                    && busy.size() < busyLeaders
+                    && busy.add(from)) {
                 List.of("store-0", "store-1")
                         .forEach(loop -> story.cluster.server(from).process().stall(loop, Micros.ofMillis(busyMillis)));
             }
