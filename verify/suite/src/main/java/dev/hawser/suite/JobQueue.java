@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 
 /** Divides the tests into jobs, and hands those out longest first. Any thread may call it. */
 final class JobQueue {
@@ -27,26 +29,46 @@ final class JobQueue {
     }
 
     private void addClass(String module, String name, List<TestMethod> methods, Times times) {
-        double seconds = methods.stream()
-                .mapToDouble(method -> times.of(module, method.name()))
-                .sum();
+        ToDoubleFunction<TestMethod> time = method -> times.of(module, method.name());
+        String title = module + " " + Times.shortName(name);
+        double seconds = methods.stream().mapToDouble(time).sum();
         if (seconds <= LONG_SECONDS || methods.stream().anyMatch(TestMethod::isOrdered)) {
-            jobs.add(new Job(module, name, 0, 1, seconds));
+            jobs.add(new Job(module, name, title, List.of(name), 0, 1, seconds));
             return;
         }
+        List<List<TestMethod>> parts = new ArrayList<>();
         for (TestMethod method : methods) {
-            double ofMethod = times.of(module, method.name());
-            int parts = method.hasCases() ? (int) Math.ceil(ofMethod / LONG_SECONDS) : 1;
-            for (int part = 0; part < parts; part++) {
-                jobs.add(new Job(module, method.name(), part, parts, ofMethod / parts));
+            double ofMethod = time.applyAsDouble(method);
+            if (method.hasCases() && ofMethod > LONG_SECONDS) {
+                int step = (int) Math.ceil(ofMethod / LONG_SECONDS);
+                for (int first = 0; first < step; first++) {
+                    String cases = "%s %s %d/%d".formatted(module, Times.shortName(method.name()), first + 1, step);
+                    jobs.add(new Job(module, name, cases, List.of(method.name()), first, step, ofMethod / step));
+                }
+                continue;
             }
+            parts.stream()
+                    .filter(part -> part.stream().mapToDouble(time).sum() + ofMethod <= LONG_SECONDS)
+                    .findFirst()
+                    .ifPresentOrElse(part -> part.add(method), () -> parts.add(new ArrayList<>(List.of(method))));
+        }
+        for (int index = 0; index < parts.size(); index++) {
+            List<TestMethod> part = parts.get(index);
+            jobs.add(new Job(
+                    module,
+                    name,
+                    "%s %d/%d".formatted(title, index + 1, parts.size()),
+                    part.stream().map(TestMethod::name).toList(),
+                    0,
+                    1,
+                    part.stream().mapToDouble(time).sum()));
         }
     }
 
-    /** Takes the next job for a worker whose JVM has that module's classes. */
-    synchronized Optional<Job> take(String warmModule) {
+    /** Takes the next job, and prefers one that needs no new JVM. */
+    synchronized Optional<Job> take(Predicate<Job> fitsPresentJvm) {
         Optional<Job> next = jobs.stream()
-                .filter(job -> job.module().equals(warmModule)
+                .filter(job -> fitsPresentJvm.test(job)
                         && job.seconds() + WORTH_A_NEW_JVM_SECONDS > jobs.get(0).seconds())
                 .findFirst()
                 .or(() -> jobs.stream().findFirst());

@@ -98,15 +98,15 @@ public final class Suite {
     }
 
     private boolean work() throws IOException {
-        Optional<Job> job = queue.take("");
+        Optional<Job> job = queue.take(any -> false);
         while (job.isPresent()) {
             try (var worker = new Worker(root, job.get().module())) {
                 boolean isClean;
                 do {
                     // What a failed test leaves behind must not make the next one fail.
                     isClean = run(worker, job.get());
-                    job = queue.take(worker.module());
-                } while (isClean && job.isPresent() && job.get().module().equals(worker.module()));
+                    job = queue.take(worker::canRun);
+                } while (isClean && job.isPresent() && worker.canRun(job.get()));
             }
         }
         return true;

@@ -11,7 +11,9 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -33,6 +35,7 @@ final class Worker implements AutoCloseable {
     private final Process process;
     private final Writer orders;
     private final BufferedReader output;
+    private final Set<String> usedClasses = new HashSet<>();
 
     /** What a worker has said about one order. The output has the failures between the lines that the tests printed. */
     record Report(List<Answer> answers, String output) {
@@ -79,8 +82,9 @@ final class Worker implements AutoCloseable {
         return Path.of(URI.create(location.toString()));
     }
 
-    String module() {
-        return module;
+    /** A class runs only once in a JVM, since it may close at its end what its static fields hold. */
+    boolean canRun(Job job) {
+        return job.module().equals(module) && !usedClasses.contains(job.topClass());
     }
 
     Report list() throws IOException {
@@ -88,7 +92,8 @@ final class Worker implements AutoCloseable {
     }
 
     Report run(Job job) throws IOException {
-        return order(job.test() + "\t" + job.part() + "\t" + job.parts());
+        usedClasses.add(job.topClass());
+        return order(job.firstCase() + "\t" + job.caseStep() + "\t" + String.join("\t", job.tests()));
     }
 
     private Report order(String order) throws IOException {

@@ -46,8 +46,14 @@ final class WorkerMain {
             if (order.equals(Worker.LIST)) {
                 list(launcher);
             } else {
-                String[] fields = order.split("\t", -1);
-                run(launcher, fields[0], Integer.parseInt(fields[1]), Integer.parseInt(fields[2]));
+                List<String> fields = List.of(order.split("\t", -1));
+                int firstCase = Integer.parseInt(fields.get(0));
+                int caseStep = Integer.parseInt(fields.get(1));
+                List<DiscoverySelector> selectors = fields.stream()
+                        .skip(2)
+                        .map(test -> select(test, firstCase, caseStep))
+                        .toList();
+                launcher.execute(request(selectors), new Reporter());
             }
             answer(Worker.DONE, "");
         }
@@ -73,15 +79,11 @@ final class WorkerMain {
         }
     }
 
-    private static void run(Launcher launcher, String test, int part, int parts) {
-        DiscoverySelector selector =
+    private static DiscoverySelector select(String test, int firstCase, int caseStep) {
+        DiscoverySelector whole =
                 test.contains("#") ? DiscoverySelectors.selectMethod(test) : DiscoverySelectors.selectClass(test);
-        if (parts > 1) {
-            int[] cases = IntStream.iterate(part, index -> index < MOST_CASES, index -> index + parts)
-                    .toArray();
-            selector = DiscoverySelectors.selectIteration(selector, cases);
-        }
-        launcher.execute(request(List.of(selector)), new Reporter());
+        IntStream cases = IntStream.iterate(firstCase, index -> index < MOST_CASES, index -> index + caseStep);
+        return caseStep == 1 ? whole : DiscoverySelectors.selectIteration(whole, cases.toArray());
     }
 
     private static LauncherDiscoveryRequest request(List<? extends DiscoverySelector> selectors) {

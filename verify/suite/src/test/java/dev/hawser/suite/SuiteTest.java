@@ -45,6 +45,9 @@ class SuiteTest {
         times.add("module", "SampleTest#cases(int)", seconds);
 
         boolean isGreen = run(times, """
+                static boolean isClosed;
+                @BeforeAll static void open() { assert !isClosed; }
+                @AfterAll static void close() { isClosed = true; }
                 @Test void plain() throws Exception { ran("plain"); }
                 @ParameterizedTest @ValueSource(ints = {1, 2, 3, 4}) void cases(int n) throws Exception { ran(n); }
                 @Nested class Inner { @Test void nested() throws Exception { ran("nested"); } }
