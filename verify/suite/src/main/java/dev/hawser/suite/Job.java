@@ -12,4 +12,10 @@ import java.util.List;
  * @param seconds how long it is expected to take
  */
 record Job(
-        String module, String topClass, String title, List<String> tests, int firstCase, int caseStep, double seconds) {}
+        String module,
+        String topClass,
+        String title,
+        List<String> tests,
+        int firstCase,
+        int caseStep,
+        double seconds) {}
