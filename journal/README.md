@@ -131,6 +131,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [planned-restarts](planned-restarts.md) | How can a server restart beside a lost one? |
 | [rolling-upgrades](rolling-upgrades.md) | How does a cluster change its version while it serves? |
 | [revoking](revoking.md) | How are tokens and keys withdrawn? |
+| [revoking-without-the-directory](revoking-without-the-directory.md) | How does a revocation work with the directory down, with opaque subjects, and after a restore? |
 | [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |
 | [where-the-history-is-whole](where-the-history-is-whole.md) | Who says which history the stores have between them? |
 | [bulk-copies](bulk-copies.md) | Which objects must an import or a restore write together, and which leave out? |

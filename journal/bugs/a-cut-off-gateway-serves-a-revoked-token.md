@@ -1,6 +1,6 @@
 # A gateway that is cut off together with a data group serves a revoked token
 
-Reports: K15. Harm: security. State: partly fixed.
+Reports: K15. Harm: security. State: a limit.
 
 **Found by** a review of the documents.
 
@@ -14,6 +14,6 @@ Reports: K15. Harm: security. State: partly fixed.
 
 **Cost.** `revoke` takes as long as `status`.
 
-**Test.** In `RevocationsTest`, `aRevocationIsNotReportedAsDoneWhileAGatewayMayBeCutOffWithAGroup` failed before. `aGatewayThatIsCutOffWithAGroupServesNoRevokedToken` is expected to fail.
+**Test.** In `RevocationsTest`, `aRevocationIsNotReportedAsDoneWhileAGatewayMayBeCutOffWithAGroup` failed before. `aGatewayThatNoOperatorReachesServesOnUntilItIsBack` holds the documented behaviour.
 
-**For users.** A gateway that is cut off together with a data group serves a revoked token until it is back, as `hawser revoke` then says.
+**What became of it.** Two readers have checked the proof, so this is now among the [limits](../../docs/limits.md), and promise 79 begins "once `revoke` has succeeded". The proof holds only for a gateway that no operator reaches either: [one that is told enforces the revocation](revoke-is-refused-while-the-token-commits.md).

@@ -1,6 +1,6 @@
 # Two identities can share the short owner of ids from 0.3.0
 
-Reports: K37. Harm: security. State: partly fixed.
+Reports: K37. Harm: security. State: fixed.
 
 **Found by** a review of the journal.
 
@@ -8,16 +8,10 @@ Reports: K37. Harm: security. State: partly fixed.
 
 **Cause.** `Identity.owns` accepted the first 31 bits of the number, [which is all that 0.3.0 put into an id](../owners-of-ids.md).
 
-**What we tried first.** Deleting the short form breaks a promise: on the folders of 0.3.0, ids resolve as before, and stored ones can be used. `SavedFoldersTest` holds that.
+**What we tried first.** Release 0.5.0 kept the short form, so that ids stored under 0.3.0 would go on working. It counted only in an id that was born before a time in the directory, an hour after the switch to version 9. A second reader found that a forged client chooses its ids' births, which took a further rule: no attempt under such an id that is over a day old. Both harms then still lasted for a day after an upgrade.
 
-**Fix.** A short owner counts only in an id that was born before a time in the directory. That is 0 in a new or restored cluster. An upgraded one notes it once, as an hour after its switch to version 9, since a process's idea of the time runs on while the servers are stopped. A recovery keeps it.
+**Fix.** Nothing in such an id tells two identities apart, so it can be given to both or to neither. It now belongs to neither: nobody can run it, and only `admin:*` can resolve it. That deleted the second branch of `Identity.owns`, the rule of a day, two methods of every session, and the giving of the order that noted the time. The directory still reads and writes the number, and still applies that order, as logs and servers of 0.5.0 have both.
 
-**What is left.** Both harms last until those ids have expired, about a day after the upgrade. Nothing in such an id tells the two identities apart, so it can only be given to both or to neither. A folder of 0.4.0 does not say whether 0.3.0 has ever run on it, so it gets that day too.
+**Cost.** Whoever comes straight from 0.3.0 with security resolves unknown outcomes first, or has an operator do it. Ids from 0.4.0 and 0.5.0 have whole owners.
 
-**Cost.** One command, and one number at the end of the directory, from version 9 on.
-
-**Test.** `AccessTest.anIdWithAShortOwnerThatIsBornNowBelongsToNobody`, which failed before, and `DataFolderTest.anUpgradedClusterNotesOnceWhenShortOwnersEndAndANewOneHasNone`. `AccessTest.anIdFromBeforeTheUpgradeBelongsToOnlyOneOfTwoIdentitiesThatBeginAlike` is expected to fail.
-
-**Review.** A second reader found the argument sound for honest ids. A forged client chooses its ids' births, so its second ration did not end after a day. A gateway now passes on no attempt or turn under a short owner's id that is over a day old, also where outcomes are kept for longer. Such an id can still be resolved. `AccessTest.aShortOwnerTakesNoSecondRationOnceItsIdsHaveExpired` failed before that.
-
-**For users.** For about a day after an upgrade, two identities whose hashes agree in 31 bits can reach each other's ids from 0.3.0, and a forged client can take two rations.
+**Test.** `AccessTest.onlyAnOperatorResolvesAnIdWithAShortOwner` and `nobodyRunsAnIdWithAShortOwner`. `DataFolderTest.theEndOfShortOwnersThatAnEarlierReleaseNotedOrLeftOutStaysReadable` starts on both stored forms.

@@ -7,7 +7,7 @@ prepare_desk() {
   mkdir desk
   tar -xzf "$tools" -C desk --strip-components 1
   PATH=$work/desk:$PATH
-  hawser security init --folder security --hosts "$(echo port-{1..9} | tr ' ' ,)" >/dev/null
+  hawser security init --folder security --audience port --hosts "$(echo port-{1..9} | tr ' ' ,)" >/dev/null
   cp security/authority.pem trusted.pem
   cp security/admin.token operator.token
   export HAWSER_CONNECT=port-1:7400,port-2:7400,port-3:7400 HAWSER_TRUST=$work/trusted.pem

@@ -60,7 +60,7 @@ credentials=(--trust "$security/authority.pem" --token-file "$security/admin.tok
 access=(--run "$run" --connect "$(addresses $PORT "${gateways[@]}")" --assembly "$chair:$PORT" "${credentials[@]}")
 secured=(--listen "0.0.0.0:$PORT" "--set=advertise=$me:$PORT" --data "$data/server"
   --set=security.{certificate="$security/server.pem",key="$security/server.key"}
-  --set=security.{authority="$security/authority.pem",token-key="$security/token-keys.json"})
+  --set=security.{authority="$security/authority.pem",token-key="$security/token-keys.json",token-audience="$(<"$security/token-audience")"})
 
 operate() { HAWSER_JAVA_OPTS=$SMALL_JVM "$hawser" "$@" --connect "$(addresses $PORT "${stores[@]}")" "${credentials[@]}"; }
 

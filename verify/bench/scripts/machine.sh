@@ -77,7 +77,7 @@ prepare_server() {
   for i in "${!founders[@]}"; do settings+=(--seed "$((i + 1))=${stores[i]}:$PORT"); done
   if [[ $security ]]; then
     settings+=(--set=security.{certificate="$security/server.pem",key="$security/server.key"})
-    settings+=(--set=security.{authority="$security/authority.pem",token-key="$security/token-keys.json"})
+    settings+=(--set=security.{authority="$security/authority.pem",token-key="$security/token-keys.json",token-audience="$(<"$security/token-audience")"})
   else
     settings+=(--set=security.allow-unsecured-network=true)
   fi

@@ -21,7 +21,7 @@ use_issuer() {
 
 mkdir issuer
 keytool -importcert -noprompt -file security/authority.pem -keystore issuer.p12 -storepass public 2>/dev/null
-hawser security init --folder next >/dev/null
+hawser security init --folder next --audience port >/dev/null
 hawser security init --folder stranger >/dev/null
 publish security/token-keys.json
 start_issuer

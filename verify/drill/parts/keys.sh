@@ -23,7 +23,7 @@ cp both/authority.pem trusted.pem
 start_load
 
 step "Rotate the token key"
-hawser security init --folder next >/dev/null
+hawser security init --folder next --audience port >/dev/null
 jq --slurp '{keys: map(.keys[])}' security/token-keys.json next/token-keys.json >both/token-keys.json
 hand_out both/token-keys.json
 hawser security token --folder next load 'write:bench/*' >next/load.token

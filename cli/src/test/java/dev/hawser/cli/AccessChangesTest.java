@@ -4,6 +4,8 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.launch.ClusterPlan;
@@ -31,6 +33,7 @@ class AccessChangesTest {
     private final TestCluster cluster = TestCluster.start(ClusterPlan.servers(1).secured());
     private final TrialSecurity security = cluster.folder().security().orElseThrow();
     private Path authority = security.authority();
+    private String addresses = cluster.addresses();
 
     @AfterEach
     void close() {
@@ -42,7 +45,10 @@ class AccessChangesTest {
         String old = tokenOf("ann");
         try (Hawser ann = connect(old);
                 Hawser bob = connect(tokenOf("bob"))) {
-            operator("revoke", "--subject", "ann").succeeded();
+            Ran misspelt = operator("revoke", "--subject", "anne");
+            assertThat(misspelt.exitStatus()).isEqualTo(3);
+            assertThat(misspelt.output()).contains("has ended no session").doesNotContain("Revoked");
+            assertThat(operator("revoke", "--subject", "ann").succeeded()).contains("Sessions ended: 1, ", "'ann'");
             await(() -> ann.state() != ConnectionState.CONNECTED);
             bob.create("yard");
         }
@@ -59,7 +65,7 @@ class AccessChangesTest {
         assertThatThrownBy(() -> connect(old)).hasMessageContaining("revoked");
         assertThat(operator("revoke", "--list").succeeded())
                 .contains("subject 'ann', if issued until")
-                .hasLineCount(1);
+                .hasLineCount(2);
     }
 
     @Test
@@ -76,9 +82,67 @@ class AccessChangesTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreRefusesATokenThatWasRevokedAfterTheBackup(boolean keepsTokens, @TempDir Path folder)
+            throws IOException {
+        String stolen = tokenOf("ann");
+        long issuedAt = Instant.now().getEpochSecond();
+        try (Hawser ann = connect(stolen)) {
+            ann.create("yard");
+        }
+        operator("backup", folder.resolve("backup")).succeeded();
+        operator("revoke", "--token", Files.writeString(folder.resolve("token"), stolen))
+                .succeeded();
+        await(() -> Instant.now().getEpochSecond() > issuedAt);
+        ClusterPlan plan = ClusterPlan.servers(1).forRestore();
+        for (var setting : security.serverSettings().entrySet()) {
+            plan = plan.setting(setting.getKey(), setting.getValue());
+        }
+
+        try (TestCluster restored = TestCluster.start(plan)) {
+            addresses = restored.addresses();
+            operator("restore", folder.resolve("backup"), "--keep-tokens=" + keepsTokens)
+                    .succeeded();
+
+            connect(tokenOf("ann")).close();
+            if (!keepsTokens) {
+                assertThatThrownBy(() -> connect(stolen)).hasMessageContaining("as after a restore");
+                operator("revoke", "--all", "--issued-before", "never").succeeded();
+            }
+            connect(stolen).close();
+        }
+    }
+
+    @Test
+    void revokingAllTokensSparesTheOperatorsAndCannotReachIntoTheFuture() {
+        try (Hawser ann = connect(tokenOf("ann"))) {
+            assertThat(operator("revoke", "--all", "--issued-before", "2999-01-01T00:00:00Z")
+                            .failed())
+                    .contains("future");
+            ann.create("yard");
+
+            assertThat(operator("revoke", "--all").succeeded()).contains("Sessions ended: 1, ", "'ann'");
+            assertThat(operator("revoke", "--list").succeeded()).contains("all tokens but");
+        }
+    }
+
+    @Test
+    void aTokenOfAnotherTrialIsRefusedThoughItsKeyIsShared(@TempDir Path folder) throws IOException {
+        hawser("security", "init", "--folder", folder).succeeded();
+        var other = new TrialSecurity(folder);
+        Files.copy(
+                security.folder().resolve("token-signer.json"),
+                folder.resolve("token-signer.json"),
+                StandardCopyOption.REPLACE_EXISTING);
+
+        assertThatThrownBy(() -> connect(other.token("ann", Duration.ofHours(1), "read:*")))
+                .hasMessageContaining("token-audience");
+    }
+
     @Test
     void withdrawingAKeyEndsTheSessionsThatItSignedFor(@TempDir Path folder) throws IOException {
-        var next = TrialSecurity.create(folder, List.of());
+        var next = TrialSecurity.create(folder, List.of(), security.audience());
         try (Hawser ann = connect(tokenOf("ann"))) {
             replace("token-keys.json", next);
 
@@ -113,7 +177,7 @@ class AccessChangesTest {
     }
 
     private Hawser connect(String token) {
-        return Hawser.builder(cluster.addresses())
+        return Hawser.builder(addresses)
                 .trust(authority)
                 .token(() -> token)
                 .connect();
@@ -121,7 +185,7 @@ class AccessChangesTest {
 
     private Ran operator(Object... arguments) {
         Stream<Object> access =
-                Stream.of("-c", cluster.addresses(), "--trust", authority, "--token-file", security.adminTokenFile());
+                Stream.of("-c", addresses, "--trust", authority, "--token-file", security.adminTokenFile());
         return hawser(Stream.concat(Stream.of(arguments), access).toArray());
     }
 

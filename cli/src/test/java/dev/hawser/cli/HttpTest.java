@@ -59,6 +59,7 @@ class HttpTest {
                             "revoke",
                             "--subject",
                             "dee",
+ "--issued-before", "now",
                             "-c",
                             cluster.addresses(),
                             "--trust",

@@ -1,5 +1,6 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
@@ -71,6 +72,10 @@ public final class Operator implements AutoCloseable {
 
     Revocations revocations() {
         return Json.read(hawser.admin("revocations", "{}"), Revocations.class);
+    }
+
+    RevokeOrder.Done revoke(RevokeOrder order) {
+        return Json.read(hawser.admin("revoke", Json.write(order)), RevokeOrder.Done.class);
     }
 
     /** Gives an order, and returns the cluster's answer. */

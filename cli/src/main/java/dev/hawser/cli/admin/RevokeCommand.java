@@ -1,5 +1,8 @@
 package dev.hawser.cli.admin;
 
+import java.util.stream.Collectors;
+import dev.hawser.server.host.security.TokenClaims;
+import dev.hawser.server.admin.RevokeOrder;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
@@ -23,8 +26,14 @@ import picocli.CommandLine.Option;
 @Command(
         name = "revoke",
         header = "End the sessions of a subject or of a token, and refuse them from now on.",
-        description = "The sessions end within two seconds, and the cluster keeps the order through restarts.")
+        description = "The sessions end within two seconds, and the cluster keeps the order through restarts. The command exits"
+ + " with 3 if it has recorded a --subject or --token-id that no session had, as that may be misspelt.")
 public final class RevokeCommand extends PrintingCommand {
+    private static final int MATCHED_NO_SESSION = 3;
+
+    /** A token that does not say when it was issued counts as issued at 0. */
+    private static final long NEVER = -1;
+
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
@@ -34,12 +43,12 @@ public final class RevokeCommand extends PrintingCommand {
     @Option(
             names = "--issued-before",
             paramLabel = "TIME",
-            description = "With --subject: revoke only the tokens issued until then, and let later ones in."
-                    + " It is 'now', or a time such as 2027-01-08T14:05:00Z.")
+            description = "With --subject or --all: revoke only the tokens issued until then, and let later ones in."
+                    + " It is 'now', 'never', or a time such as 2027-01-08T14:05:00Z.")
     private @Nullable String issuedBefore;
 
     static final class Target {
-        @Option(names = "--subject", paramLabel = "NAME", description = "All tokens with this 'sub', future ones too.")
+        @Option(names = "--subject", paramLabel = "NAME", description = "All tokens with this 'sub', user name or email address, future ones too.")
         @Nullable
         String subject;
 
@@ -51,33 +60,65 @@ public final class RevokeCommand extends PrintingCommand {
         @Nullable
         String tokenId;
 
+        @Option(names = "--all", description = "All tokens issued so far but your own, as a restore does.")
+        boolean all;
+
         @Option(names = "--list", description = "Revoke nothing, and show what is revoked.")
         boolean list;
     }
 
     @Override
     public Integer call() {
-        if (issuedBefore != null && target.subject == null) {
-            throw new IllegalArgumentException("--issued-before goes with --subject.");
+        if (issuedBefore != null && target.subject == null && !target.all) {
+            throw new IllegalArgumentException("--issued-before goes with --subject or --all.");
         }
-        Revocation revocation = target.list ? null : revocation();
+        Instant now = Instant.now();
+        Revocation revocation = target.list ? null : revocation(now);
         try (var operator = new Operator(cluster)) {
             if (revocation == null) {
                 operator.revocations().all().forEach(each -> out().println(describe(each)));
                 return 0;
             }
-            operator.order("revoke", revocation);
+            return report(revocation, operator.revoke(RevokeOrder.of(revocation, now.getEpochSecond())));
+        }
+    }
+
+    private int report(Revocation revocation, RevokeOrder.Done done) {
+        boolean isTypedName = issuedBefore == null && (target.subject != null || target.tokenId != null);
+        Integer sessions = done.sessions();
+        if (isTypedName && sessions != null && sessions == 0) {
+            err().printf(
+                            "The revocation of %s is recorded, but it has ended no session. If that is a surprise, check the name:"
+                                    + " it must be the exact value of a token's %s.%n",
+                            describe(revocation),
+                            target.subject == null ? "jti" : String.join(", or ", TokenClaims.NAMES));
+            return MATCHED_NO_SESSION;
         }
         out().println("Revoked: " + describe(revocation) + ".");
+        if (sessions == null) {
+            out().println("Until all servers are upgraded, they count no sessions, and find a subject only by its 'sub'.");
+        } else {
+            out().printf(
+                            "Sessions ended: %,d%s.%n",
+                            sessions,
+                            done.identities().stream()
+                                    .map(identity -> "'" + Cells.of(identity) + "'")
+                                    .collect(Collectors.joining(", ", sessions == 0 ? "" : ", with identities such as ", "")));
+        }
         if (target.subject != null && issuedBefore == null) {
             out().println("To let its new tokens in, repeat this with --issued-before now.");
         }
         return 0;
     }
 
-    private Revocation revocation() {
+    private Revocation revocation(Instant now) {
+        if (target.all) {
+            return cluster.revocationOfOtherTokens(issuedThrough(Objects.requireNonNullElse(issuedBefore, "now"), now))
+                    .orElseThrow(() -> new IllegalArgumentException("--all needs your own token, as --token-file."));
+        }
         if (target.subject != null) {
-            return new Revocation(Kind.SUBJECT, target.subject, issuedThrough(), Revocation.FOREVER);
+            long issuedThrough = issuedBefore == null ? Revocation.FOREVER : issuedThrough(issuedBefore, now);
+            return new Revocation(Kind.SUBJECT, target.subject, issuedThrough, Revocation.FOREVER);
         }
         if (target.tokenId != null) {
             return new Revocation(Kind.TOKEN_ID, target.tokenId, Revocation.FOREVER, Revocation.FOREVER);
@@ -95,21 +136,25 @@ public final class RevokeCommand extends PrintingCommand {
         }
     }
 
-    private long issuedThrough() {
-        if (issuedBefore == null) {
-            return Revocation.FOREVER;
-        }
+    private static long issuedThrough(String time, Instant now) {
         try {
-            return issuedBefore.equals("now")
-                    ? Instant.now().getEpochSecond()
-                    : OffsetDateTime.parse(issuedBefore).toEpochSecond();
+            return switch (time) {
+                case "now" -> now.getEpochSecond();
+                case "never" -> NEVER;
+                default -> OffsetDateTime.parse(time).toEpochSecond();
+            };
         } catch (DateTimeParseException wrong) {
             throw new IllegalArgumentException(
-                    "--issued-before is 'now', or a time such as 2027-01-08T14:05:00Z.", wrong);
+                    "--issued-before is 'now', 'never', or a time such as 2027-01-08T14:05:00Z.", wrong);
         }
     }
 
     private static String describe(Revocation revocation) {
+        if (revocation.namesAll()) {
+            return revocation.issuedThrough() == NEVER
+                    ? "no token for its age"
+                    : "all tokens but one operator's, if issued until " + Instant.ofEpochSecond(revocation.issuedThrough());
+        }
         return "%s '%s'%s"
                 .formatted(
                         revocation.kind().name().toLowerCase(Locale.ROOT).replace('_', ' '),

@@ -1,5 +1,8 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Revocation;
+import java.time.Instant;
+import java.util.Optional;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
@@ -65,6 +68,11 @@ public final class RestoreCommand extends PrintingCommand {
             description =
                     "Restore a moment even if the backup does not tell which indexes and empty shares there were then.")
     private boolean isInexact;
+
+    @Option(
+            names = "--keep-tokens",
+            description = "Go on taking tokens that were issued before the restore, though some may have been revoked after the backup.")
+    private boolean keepsTokens;
 
     @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")
     private boolean checkOnly;
@@ -138,13 +146,21 @@ public final class RestoreCommand extends PrintingCommand {
         if (checkOnly) {
             out().println(source + " is whole: " + BackupCommand.describe(BackupFile.verify(path)) + ".");
         } else if (pattern == null) {
+            Optional<Revocation> olderTokens = keepsTokens
+                    ? Optional.empty()
+                    : cluster.revocationOfOtherTokens(Instant.now().getEpochSecond() - 1);
             Manifest manifest = Restorer.restore(
                     path,
-                    () -> cluster.builder().asOperator().deadline(DEADLINE).connect());
+                    () -> cluster.builder().asOperator().deadline(DEADLINE).connect(),
+                    olderTokens.stream().toList());
             out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
             out().printf(
-                            "It has the backup's %,d revocations of tokens. Repeat any that the backup cannot know of.%n",
-                            manifest.revocations().all().size());
+                            "It has the backup's %,d revocations of tokens. %s%n",
+                            manifest.revocations().all().size(),
+                            olderTokens.isEmpty()
+                                    ? "Repeat any that the backup cannot know of."
+                                    : "It also refuses all tokens from before this restore but yours, so programs need new ones."
+                                            + " Repeat any later revocation of a subject that can still get tokens.");
         } else {
             Manifest manifest = BackupFile.verify(path);
             NavigableMap<Integer, String> targets =

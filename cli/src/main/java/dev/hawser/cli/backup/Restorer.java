@@ -64,6 +64,11 @@ public final class Restorer {
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
     public static Manifest restore(Path path, Supplier<Hawser> connect) throws IOException {
+        return restore(path, connect, List.of());
+    }
+
+    /** Does the same, and adds revocations to the backup's before the cluster opens. */
+    static Manifest restore(Path path, Supplier<Hawser> connect, List<Revocation> further) throws IOException {
         Manifest manifest = BackupFile.verify(path);
         List<LeasedKeys> leased =
                 manifest.shares().stream().map(share -> new LeasedKeys()).toList();
@@ -75,6 +80,7 @@ public final class Restorer {
             restorer.revoke(manifest.revocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.add(manifest.consumers());
+            restorer.revoke(new Revocations(further));
             restorer.give(new RestoreStep(manifest.id(), manifest.indexes().size(), "finish-restore", order));
         }
         return manifest;

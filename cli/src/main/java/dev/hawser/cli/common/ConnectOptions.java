@@ -1,5 +1,10 @@
 package dev.hawser.cli.common;
 
+import dev.hawser.server.host.security.CheckedToken;
+import dev.hawser.server.directory.Revocation;
+import com.nimbusds.jwt.SignedJWT;
+import java.text.ParseException;
+import java.util.Optional;
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.kernel.bytes.SavedText;
@@ -55,7 +60,7 @@ public final class ConnectOptions {
     private boolean asOperator;
 
     /** A pipe, such as standard input, can be read only once, and a command may connect several times. */
-    private @Nullable String pipedToken;
+    private volatile @Nullable String pipedToken;
 
     public Hawser connect() {
         return builder().connect();
@@ -69,12 +74,9 @@ public final class ConnectOptions {
         } else if (tls) {
             builder.tls();
         }
-        if (tokenFile != null && !Files.isRegularFile(tokenFile)) {
-            String token = pipedToken == null ? readToken(tokenFile) : pipedToken;
-            pipedToken = token;
-            builder.token(() -> token);
-        } else if (tokenFile != null) {
-            presentToken(builder, tokenFile);
+        // Read once now, so that a wrong name is reported as such and not as a failure to connect.
+        if (token().isPresent()) {
+            builder.token(() -> token().orElseThrow());
         }
         if (asOperator) {
             builder.asOperator();
@@ -82,21 +84,44 @@ public final class ConnectOptions {
         return builder.connectTimeout(timeout).deadline(timeout);
     }
 
+    /** Returns an order against all tokens that were issued until then, but for this command's own. It is empty if that has none. */
+    public Optional<Revocation> revocationOfOtherTokens(long issuedThrough) {
+        return token().map(own -> {
+            try {
+                return Revocation.ofAllBut(CheckedToken.fingerprintOf(SignedJWT.parse(own)), issuedThrough);
+            } catch (ParseException malformed) {
+                throw new IllegalArgumentException("Your token file holds no token: " + malformed.getMessage(), malformed);
+            }
+        });
+    }
+
+    private Optional<String> token() {
+        if (tokenFile == null) {
+            return addresses == null
+                    ? localCluster().security().map(security -> readToken(security.adminTokenFile()))
+                    : Optional.empty();
+        }
+        if (pipedToken != null) {
+            return Optional.of(pipedToken);
+        }
+        boolean isPipe = !Files.isRegularFile(tokenFile);
+        String token = readToken(tokenFile);
+        pipedToken = isPipe ? token : null;
+        return Optional.of(token);
+    }
+
+    private static ClusterFolder localCluster() {
+        return new ClusterFolder(Path.of(LOCAL_FOLDER));
+    }
+
     private static HawserBuilder localBuilder() {
-        var local = new ClusterFolder(Path.of(LOCAL_FOLDER));
+        ClusterFolder local = localCluster();
         if (local.ids().isEmpty()) {
             return Hawser.builder(ServerConfig.DEFAULT_ADDRESS);
         }
         HawserBuilder builder = Hawser.builder(String.join(",", local.clientAddresses()));
-        local.security()
-                .ifPresent(security -> presentToken(builder.trust(security.authority()), security.adminTokenFile()));
+        local.security().ifPresent(security -> builder.trust(security.authority()));
         return builder;
-    }
-
-    private static void presentToken(HawserBuilder builder, Path file) {
-        // Read once now, so that a wrong name is reported as such and not as a failure to connect.
-        readToken(file);
-        builder.token(() -> readToken(file));
     }
 
     public static String readToken(Path file) {

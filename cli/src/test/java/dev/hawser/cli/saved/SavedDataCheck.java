@@ -47,7 +47,8 @@ final class SavedDataCheck {
         if (expected.merged()) {
             assertThat(clients.awaitStatus(status -> true).groups()).hasSize(2);
         }
-        try (Hawser planner = clients.planner()) {
+        try (Hawser planner = clients.planner();
+                Hawser operator = clients.operator()) {
             Map<String, Integer> shareIds = new TreeMap<>();
             planner.list("")
                     .forEach(name -> shareIds.put(name, planner.locate(name).id()));
@@ -64,13 +65,13 @@ final class SavedDataCheck {
 
             // The yards are read first, so the answers must agree with what a client may have seen already.
             List<Transfer.Yard> yards = Transfer.found(planner);
-            resolve(planner, expected.calls());
+            resolve(planner, operator, expected.calls());
             resolve(
-                    planner,
+                    planner, operator,
                     expected.fenced().stream()
                             .map(id -> new Call(id, Told.NOTHING_WRITTEN, 0))
                             .toList());
-            resolve(planner, List.copyOf(transfers.values()));
+            resolve(planner, operator, List.copyOf(transfers.values()));
             assertThat(yards)
                     .isEqualTo(Transfer.expectedAfter(
                             committed().stream().map(Transfer::numbered).toList()));
@@ -154,9 +155,9 @@ final class SavedDataCheck {
         }
     }
 
-    private void resolve(Hawser planner, List<Call> calls) {
+    private void resolve(Hawser planner, Hawser operator, List<Call> calls) {
         List<CompletableFuture<Resolution>> answers = calls.stream()
-                .map(call -> planner.resolveAsync(TransactionId.parse(call.id())))
+                .map(call -> (hasShortOwner(call.id()) ? operator : planner).resolveAsync(TransactionId.parse(call.id())))
                 .toList();
         for (int i = 0; i < calls.size(); i++) {
             Call call = calls.get(i);
@@ -188,7 +189,16 @@ final class SavedDataCheck {
                     .max()
                     .orElseThrow();
             List<TransactionOptions> usable = new ArrayList<>();
-            expected.unused().forEach(id -> usable.add(withId(id)));
+            for (String id : expected.unused()) {
+                if (hasShortOwner(id)) {
+                    Transfer transfer = Transfer.numbered(nextTransfer++);
+                    assertThat(planner.runAsync(withId(id), tx -> transfer.run(tx, yards))
+                                    .join())
+                            .isInstanceOf(Outcome.Refused.class);
+                } else {
+                    usable.add(withId(id));
+                }
+            }
             while (usable.size() < 60) {
                 usable.add(TransactionOptions.DEFAULT);
             }
@@ -221,6 +231,12 @@ final class SavedDataCheck {
                 assertThat(operator.delete("new", id)).isTrue();
             }
         }
+    }
+
+    /** Such ids are from a secured cluster of release 0.3.0. They belong to nobody, and only an operator resolves them. */
+    private static boolean hasShortOwner(String id) {
+        long owner = TransactionId.parse(id).owner();
+        return owner != 0 && owner <= Integer.MAX_VALUE;
     }
 
     private static TransactionOptions withId(String id) {

@@ -19,9 +19,6 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-    /** A process's idea of cluster time runs on while the servers are stopped for their upgrade. */
-    private static final long LEAD_OF_BIRTHS_MICROS = Micros.ofSeconds(3_600);
-
     private final Member self;
     private final World world;
     private final Control control;
@@ -83,14 +80,6 @@ final class Membership {
         } else if (!directory.releases().with(word, directory.layout()).equals(directory.releases())) {
             // This also holds once the last server of the old release has been removed.
             order(new Command.Declare(word));
-        }
-    }
-
-    /** Has an upgraded cluster note when its ids stopped having short owners. The directory's leader calls it with the cluster's time. */
-    void endShortOwners(long time) {
-        Directory directory = control.copy().latest();
-        if (directory != null && directory.releases().mayEndShortOwners()) {
-            order(new Command.EndShortOwners(time + LEAD_OF_BIRTHS_MICROS));
         }
     }
 

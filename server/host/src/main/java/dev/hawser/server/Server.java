@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -99,6 +100,7 @@ public final class Server {
     private final Membership membership;
     private final Survey survey;
     private final Witnesses witnesses;
+    private final HeldRevocations revocations;
     private final Deletions deletions;
     private final RoundTrips roundTrips;
     private final Placer placer;
@@ -164,7 +166,9 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
-        catalog = new ServerCatalog(control, courier, clock, new Admin(control, chores, survey), deletions, heartbeats);
+        revocations = new HeldRevocations(control, courier, world.disk(), diskChores);
+        var admin = new Admin(control, chores, survey, revocations::hold);
+        catalog = new ServerCatalog(control, courier, clock, admin, deletions, heartbeats, revocations);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
         copy.onLearned(directory -> {
             clock.observe(directory.provenance().startTime());
@@ -375,6 +379,7 @@ public final class Server {
                 deletions,
                 survey,
                 witnesses,
+                revocations,
                 this::onDirectoryLost,
                 timekeeper,
                 storeChanges);
@@ -398,6 +403,7 @@ public final class Server {
     private void tick() {
         membership.keepRegistered();
         deletions.tick();
+        revocations.tick();
         if (membership.isRemoved()) {
             shutdown.drainGateway();
         }
@@ -406,9 +412,6 @@ public final class Server {
         if (replicas != null) {
             timekeeper.tick();
             roundTrips.tick();
-            if (replicas.leadsDirectory()) {
-                membership.endShortOwners(clock.now());
-            }
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
@@ -517,6 +520,9 @@ public final class Server {
     }
 
     private CompletableFuture<ServerReport> askForReports() {
+        // The gateway has ended the sessions that these name by the time it reports.
+        long directoryVersion = control.copy().version();
+        List<Revocation> held = revocations.all();
         List<CompletableFuture<ReplicaReport>> ofReplicas = replicas == null ? List.of() : replicas.reports();
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
                 ? CompletableFuture.completedFuture(Optional.empty())
@@ -532,7 +538,7 @@ public final class Server {
                         (all, gatewayReport) -> new ServerReport(
                                 control.self(),
                                 isReady(),
-                                control.copy().version(),
+                                directoryVersion,
                                 fork == null ? null : fork.text(),
                                 diskFailure(),
                                 diskWatch.hangs(),
@@ -545,7 +551,8 @@ public final class Server {
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 steps,
                                 history == null ? HistoryReport.NONE : history.report(),
-                                gatewayReport.orElse(null)));
+                                held,
+ gatewayReport.orElse(null)));
     }
 
     private void fallSilent() {

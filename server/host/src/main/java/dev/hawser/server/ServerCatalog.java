@@ -56,6 +56,7 @@ final class ServerCatalog implements Catalog {
     private final Deletions deletions;
     private final ForkedGroups forkedGroups;
     private final Arrears arrears;
+    private final HeldRevocations revocations;
     private volatile List<Integer> servers;
     private volatile List<Member> serving = List.of();
     private volatile List<String> gateways = List.of();
@@ -67,7 +68,9 @@ final class ServerCatalog implements Catalog {
             ClusterClock clock,
             Admin admin,
             Deletions deletions,
-            Heartbeats heartbeats) {
+            Heartbeats heartbeats,
+ HeldRevocations revocations) {
+ this.revocations = revocations;
         this.forkedGroups = heartbeats.forkedGroups();
         this.arrears = heartbeats.arrears();
         this.deletions = deletions;
@@ -118,8 +121,7 @@ final class ServerCatalog implements Catalog {
 
     @Override
     public Revocations revocations() {
-        Directory directory = control.copy().latest();
-        return directory == null ? Revocations.NONE : directory.revocations();
+        return revocations.inForce();
     }
 
     @Override
@@ -179,12 +181,6 @@ final class ServerCatalog implements Catalog {
     public ReadOnly readOnly() {
         Directory directory = control.copy().latest();
         return directory == null ? ReadOnly.NEVER : directory.readOnly();
-    }
-
-    @Override
-    public long shortOwnersEnd() {
-        Directory directory = control.copy().latest();
-        return directory == null ? 0 : directory.releases().shortOwnersEnd();
     }
 
     @Override

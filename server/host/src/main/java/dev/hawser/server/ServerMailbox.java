@@ -26,6 +26,7 @@ record ServerMailbox(
         Deletions deletions,
         Survey survey,
         Witnesses witnesses,
+        HeldRevocations revocations,
         IntConsumer onDirectoryLost,
         Timekeeper timekeeper,
         StoreChanges storeChanges)
@@ -104,6 +105,8 @@ record ServerMailbox(
             deletions.onDropped(dropped.share());
         } else if (message instanceof ToServer.Agreed agreed) {
             deletions.onAgreed(agreed.request());
+        } else if (message instanceof ToServer.Revoked revoked) {
+            revocations.onRevoked(revoked);
         } else if (message instanceof ToServer.AskReport ask) {
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {

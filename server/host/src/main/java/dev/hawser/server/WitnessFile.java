@@ -25,11 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class WitnessFile {
     private static final Logger LOG = LoggerFactory.getLogger(WitnessFile.class);
-    private static final String NAME = "witness";
-    private static final String UNFINISHED = NAME + ".writing";
-    private static final int MAX_BYTES = 1 << 20;
 
-    private final Disk disk;
+    private final CheckedFile file;
     private final Loop diskLoop;
     private final AtomicInteger unfinishedSaves = new AtomicInteger();
 
@@ -37,31 +34,23 @@ final class WitnessFile {
     record Memory(long trustedAt, Map<Integer, Flushed> heardByStore, Map<Integer, Seen> seenByGroup) {}
 
     WitnessFile(Disk disk, Loop diskLoop) {
-        this.disk = disk;
+        file = new CheckedFile(disk, "witness");
         this.diskLoop = diskLoop;
     }
 
     /** It blocks. */
     boolean exists() throws IOException {
-        return disk.list().contains(NAME);
+        return file.exists();
     }
 
     /** It blocks. */
     Memory load() throws IOException {
         Map<Integer, Flushed> heard = new TreeMap<>();
         Map<Integer, Seen> seen = new TreeMap<>();
-        if (!exists()) {
+        ByteReader in = file.read();
+        if (in == null) {
             return new Memory(0, heard, seen);
         }
-        ByteBuffer bytes;
-        try (Disk.File file = disk.open(NAME)) {
-            bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
-            file.read(0, bytes);
-        }
-        if (bytes.capacity() <= Integer.BYTES || bytes.getInt(0) != checksum(bytes)) {
-            return new Memory(0, heard, seen);
-        }
-        var in = new ByteReader(bytes.array(), Integer.BYTES, bytes.capacity() - Integer.BYTES);
         long trustedAt = in.readVarint();
         in.readList(Seen::read)
                 .forEach(group -> seen.put(group.progress().bookmark().group(), group));
@@ -81,33 +70,15 @@ final class WitnessFile {
         var out = new ByteWriter().writeVarint(memory.trustedAt());
         out.writeList(List.copyOf(memory.seenByGroup().values()), Seen::write);
         memory.heardByStore().forEach((store, flushed) -> flushed.writeFields(out.writeVarint(store)));
-        ByteBuffer bytes =
-                ByteBuffer.allocate(Integer.BYTES + out.size()).putInt(0).put(out.toArray());
-        bytes.putInt(0, checksum(bytes));
+        byte[] bytes = out.toArray();
         diskLoop.execute(() -> {
             try {
-                write(bytes);
+                file.write(bytes);
             } catch (IOException failure) {
                 // The log and the directory report a disk that has failed.
                 LOG.debug("Cannot save what the stores have said of their disks", failure);
             }
             unfinishedSaves.decrementAndGet();
         });
-    }
-
-    private void write(ByteBuffer bytes) throws IOException {
-        try (Disk.File file = disk.open(UNFINISHED)) {
-            file.write(0, bytes.rewind());
-            file.truncate(bytes.capacity());
-            file.sync();
-        }
-        disk.rename(UNFINISHED, NAME);
-        disk.syncFolder();
-    }
-
-    private static int checksum(ByteBuffer bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes.slice(Integer.BYTES, bytes.capacity() - Integer.BYTES));
-        return (int) crc.getValue();
     }
 }

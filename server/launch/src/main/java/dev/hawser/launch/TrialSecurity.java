@@ -1,5 +1,8 @@
 package dev.hawser.launch;
 
+import dev.hawser.kernel.bytes.SavedText;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -36,6 +39,19 @@ public record TrialSecurity(Path folder) {
 
     /** Fills a folder, with a certificate that is good for loopback and for the given host names and addresses. */
     public static TrialSecurity create(Path folder, List<String> hosts) {
+        return create(folder, hosts, drawAudience());
+    }
+
+    /** Returns an audience that no other cluster has, so that none takes this one's tokens though it has the key. */
+    public static String drawAudience() {
+        return "hawser-%016x".formatted(new SecureRandom().nextLong());
+    }
+
+    /** Does the same for a cluster that has an audience. */
+    public static TrialSecurity create(Path folder, List<String> hosts, String audience) {
+        if (audience.isBlank() || !audience.equals(audience.strip())) {
+            throw new IllegalArgumentException("An audience cannot be empty, or begin or end with a space.");
+        }
         var trial = new TrialSecurity(folder.toAbsolutePath());
         if (Files.exists(trial.authority())) {
             throw new IllegalArgumentException(
@@ -50,6 +66,7 @@ public record TrialSecurity(Path folder) {
                     new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
             TrialAuthority.writeSecret(trial.signerFile(), signer.toJSONString());
             Files.writeString(trial.tokenKeys(), new JWKSet(signer.toPublicJWK()).toString());
+            Files.writeString(trial.audienceFile(), audience);
             TrialAuthority.writeSecret(trial.adminTokenFile(), trial.token("admin", ADMIN_TOKEN_LIFE, ADMIN));
             return trial;
         } catch (IOException | GeneralSecurityException | JOSEException failure) {
@@ -77,7 +94,19 @@ public record TrialSecurity(Path folder) {
                 "security.certificate", folder.resolve("server.pem").toString(),
                 "security.key", folder.resolve("server.key").toString(),
                 "security.authority", authority().toString(),
-                "security.token-key", tokenKeys().toString()));
+                "security.token-key", tokenKeys().toString(),
+                "security.token-audience", audience()));
+    }
+
+    /** Returns what its tokens' {@code aud} holds. The folders of releases up to 0.5.0 have no file for that. */
+    public String audience() {
+        try {
+            return Files.exists(audienceFile())
+                    ? SavedText.decode(Files.readAllBytes(audienceFile())).strip()
+                    : SecurityConfig.DEFAULT_AUDIENCE;
+        } catch (IOException failure) {
+            throw new UncheckedIOException("Cannot read " + audienceFile() + ": " + failure, failure);
+        }
     }
 
     /** Signs a token. A grant is a right and a pattern of share names, such as {@code write:yard/*}. */
@@ -87,7 +116,7 @@ public record TrialSecurity(Path folder) {
             ECKey signer = ECKey.parse(Files.readString(signerFile()));
             var claims = new JWTClaimsSet.Builder()
                     .subject(subject)
-                    .audience(SecurityConfig.DEFAULT_AUDIENCE)
+                    .audience(audience())
                     .issueTime(Date.from(Instant.now()))
                     .jwtID(UUID.randomUUID().toString())
                     .expirationTime(Date.from(Instant.now().plus(life)))
@@ -104,6 +133,10 @@ public record TrialSecurity(Path folder) {
             throw new IllegalStateException(
                     "Cannot sign with " + signerFile() + ", which 'hawser security init' makes: " + failure, failure);
         }
+    }
+
+    private Path audienceFile() {
+        return folder.resolve("token-audience");
     }
 
     private Path signerFile() {

@@ -29,6 +29,7 @@ public interface Catalog extends Roster {
     @Nullable
     Secret secret();
 
+    /** Returns those that the directory has recorded, and those that this server holds until it does. */
     Revocations revocations();
 
     /** Tells whether another server has had a newer directory for so long that {@link #revocations} cannot be relied on. */
@@ -42,9 +43,6 @@ public interface Catalog extends Roster {
 
     /** See {@link Provenance#pastStart}. */
     long pastStart();
-
-    /** See {@link Releases#shortOwnersEnd}. */
-    long shortOwnersEnd();
 
     /** See {@link Provenance#predecessors}. */
     List<Long> predecessors();

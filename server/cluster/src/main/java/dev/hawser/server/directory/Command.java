@@ -306,7 +306,7 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Notes {@link Releases#shortOwnersEnd}, once. */
+    /** Notes {@link Releases#shortOwnersEnd}, once. Only release 0.5.0 gives this command. */
     record EndShortOwners(long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -328,6 +328,16 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             return state.with(directory.with(directory.revocations().with(revocation, expiredBy)));
+        }
+
+        /** Tells whether a directory with these revocations would take it. */
+        public boolean fitsInto(Revocations recorded) {
+            try {
+                recorded.with(revocation, expiredBy);
+                return true;
+            } catch (Refusal refusal) {
+                return false;
+            }
         }
 
         @Override

@@ -27,6 +27,9 @@ public record Directory(
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
+    /** From this version on no part is left out, so that further ones can follow. */
+    private static final int FIRST_VERSION_WITH_ALL_PARTS = 11;
+
     /** Returns a cluster's id as people are shown it. */
     public static String nameOf(long cluster) {
         return "%016x".formatted(cluster);
@@ -211,7 +214,7 @@ public record Directory(
         revocations.write(out);
         indexes.write(out);
         layout.splits().write(out);
-        if (releases.shortOwnersEnd() != Releases.NO_END) {
+        if (releases.shortOwnersEnd() != Releases.NO_END || releases.version() >= FIRST_VERSION_WITH_ALL_PARTS) {
             out.writeVarint(releases.shortOwnersEnd());
         }
         return out.toSlice();

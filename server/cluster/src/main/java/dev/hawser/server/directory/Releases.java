@@ -10,10 +10,10 @@ import java.util.stream.Stream;
  *
  * @param version rises once every member has declared a higher one, and never falls
  * @param upgraded the servers whose releases speak a higher version
- * @param shortOwnersEnd the cluster time from which no id can be of release 0.3.0, whose ids have only 31 bits of their owner's number
+ * @param shortOwnersEnd a time that release 0.5.0 noted and used. It is kept only so that all replicas of the directory write the same bytes
  */
 public record Releases(int version, List<Declaration> upgraded, long shortOwnersEnd) {
-    /** The {@link #shortOwnersEnd} of a cluster that has yet to note it. */
+    /** The {@link #shortOwnersEnd} of a cluster that has not noted it. */
     static final long NO_END = Long.MAX_VALUE;
 
     private static final int FIRST_VERSION_WITH_END_OF_SHORT_OWNERS = 9;
@@ -53,7 +53,7 @@ public record Releases(int version, List<Declaration> upgraded, long shortOwners
                 shortOwnersEnd);
     }
 
-    public boolean mayEndShortOwners() {
+    boolean mayEndShortOwners() {
         return shortOwnersEnd == NO_END && version >= FIRST_VERSION_WITH_END_OF_SHORT_OWNERS;
     }
 

@@ -3,9 +3,9 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The revocations that are in force, in the order of their kinds and values. It is immutable. */
 public record Revocations(List<Revocation> all) {
@@ -15,33 +15,56 @@ public record Revocations(List<Revocation> all) {
     static final int MAX = 4_096;
 
     private static final int MAX_VALUE_CHARS = 512;
-    private static final Comparator<Revocation> ORDER =
-            Comparator.comparing(Revocation::kind).thenComparing(Revocation::value);
 
     /** Tells whether a token with this value and time of issue is revoked. */
     public boolean cover(Revocation.Kind kind, String value, long issuedAt) {
-        int place = Collections.binarySearch(all, new Revocation(kind, value, 0, 0), ORDER);
-        return place >= 0 && issuedAt <= all.get(place).issuedThrough();
+        return covering(kind, value, issuedAt) != null;
     }
 
-    /** Adds a revocation, and forgets those that have expired. One with a time of issue lifts an earlier one without. */
-    Revocations with(Revocation added, long now) {
+    /** Returns the order that revokes such a token, or null. */
+    public @Nullable Revocation covering(Revocation.Kind kind, String value, long issuedAt) {
+        int place = Collections.binarySearch(all, new Revocation(kind, value, 0, 0), Revocation.BY_TARGET);
+        return place >= 0 && issuedAt <= all.get(place).issuedThrough() ? all.get(place) : null;
+    }
+
+    /** Returns the order against all tokens, or null if there is none, or it spares this one. */
+    public @Nullable Revocation coveringAll(String fingerprint, long issuedAt) {
+        Revocation ofAll = covering(Revocation.Kind.FINGERPRINT, Revocation.ALL_BUT, issuedAt);
+        return ofAll == null || ofAll.value().endsWith(fingerprint) ? null : ofAll;
+    }
+
+    /**
+     * Adds a revocation, and forgets those that have expired. One with a time of issue lifts an earlier one without, and one of all tokens
+     * replaces the last such.
+     */
+    public Revocations with(Revocation added, long now) {
         Refusal.unless(
                 !added.value().isEmpty() && added.value().length() <= MAX_VALUE_CHARS,
                 "a subject or a token's id has 1 to %d characters",
                 MAX_VALUE_CHARS);
-        if (cover(added.kind(), added.value(), added.issuedThrough())
+        if (!added.namesAll()
+                && cover(added.kind(), added.value(), added.issuedThrough())
                 && !cover(added.kind(), added.value(), Revocation.FOREVER)) {
             return this;
         }
-        List<Revocation> next = Stream.concat(
-                        all.stream().filter(old -> old.expiry() > now && ORDER.compare(old, added) != 0),
-                        Stream.of(added))
-                .sorted(ORDER)
-                .toList();
+        Revocations next = replacing(added, now);
         Refusal.unless(
-                next.size() <= MAX, "a cluster keeps at most %d revocations; withdraw the signing key instead", MAX);
-        return new Revocations(next);
+                next.all.size() <= MAX,
+                "a cluster keeps at most %d revocations; withdraw the signing key instead",
+                MAX);
+        return next;
+    }
+
+    /** Returns what refuses all that this does, and the added one's tokens too. It lifts nothing. */
+    public Revocations plus(Revocation added) {
+        return cover(added.kind(), added.value(), added.issuedThrough()) ? this : replacing(added, Long.MIN_VALUE);
+    }
+
+    private Revocations replacing(Revocation added, long now) {
+        return new Revocations(Stream.concat(
+                        all.stream().filter(old -> old.expiry() > now && !old.hasTargetOf(added)), Stream.of(added))
+                .sorted(Revocation.BY_TARGET)
+                .toList());
     }
 
     public void write(ByteWriter out) {

@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.HeldRevocation;
 import dev.hawser.server.directory.History;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
@@ -372,6 +373,14 @@ public sealed interface ToServer extends Message {
         }
     }
 
+    /** Passes on the revocations that the sender enforces, and that its copy of the directory lacks. */
+    record Revoked(List<HeldRevocation> held) implements ToServer {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(190).writeList(held, HeldRevocation::write);
+        }
+    }
+
     private static ByteWriter writeMailbox(Mailbox mailbox, ByteWriter out) {
         return out.writeVarint(mailbox.server()).writeEnum(mailbox.kind()).writeVarint(mailbox.number());
     }
@@ -417,6 +426,7 @@ public sealed interface ToServer extends Message {
             case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
             case 20 -> new Dropped(in.readInt());
             case 21 -> new Agreed(in.readLong());
+            case 190 -> new Revoked(in.readList(HeldRevocation::read));
             case 170 -> new HistoryFull();
             case 30 -> new DirectoryComing();
             case 31 -> new Forwarding(readMailbox(in));

@@ -156,6 +156,15 @@ public final class Gateway {
                 .map(GroupProgress::group)
                 .toList();
         return new GatewayReport(
-                0, 0, holdings.shares(), holdings.tailBytes(), 0, 0, new Counts().totals(), List.of(), unreachable);
+                0,
+                0,
+                holdings.shares(),
+                holdings.tailBytes(),
+                0,
+                0,
+                new Counts().totals(),
+                List.of(),
+                unreachable,
+                List.of());
     }
 }

@@ -1,7 +1,9 @@
 package dev.hawser.server.gateway;
 
+import dev.hawser.server.gateway.access.EndedSessions;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -10,6 +12,7 @@ import java.util.stream.Stream;
  * @param overloadedSessions those whose processes have had a call refused as overload in the last few seconds
  * @param slowest the sessions whose views are furthest behind, the slowest first
  * @param unreachableGroups the groups in use that have not answered lately
+ * @param revoked the sessions that the latest revocations have ended. Release 0.5.0 leaves it out
  */
 public record GatewayReport(
         int sessions,
@@ -20,7 +23,12 @@ public record GatewayReport(
         int turns,
         Totals totals,
         List<Subscriber> slowest,
-        List<Integer> unreachableGroups) {
+        List<Integer> unreachableGroups,
+        List<EndedSessions.Count> revoked) {
+
+    public GatewayReport {
+        revoked = Objects.requireNonNullElse(revoked, List.of());
+    }
 
     private static final int SLOWEST_REPORTED = 10;
 
@@ -45,7 +53,8 @@ public record GatewayReport(
                 slowestOf(
                         Stream.concat(slowest.stream(), other.slowest.stream()).toList()),
                 Stream.concat(unreachableGroups.stream(), other.unreachableGroups.stream())
-                        .toList());
+                        .toList(),
+                Stream.concat(revoked.stream(), other.revoked.stream()).toList());
     }
 
     /** Counts of what has happened. */

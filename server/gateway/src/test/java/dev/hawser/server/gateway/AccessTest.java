@@ -26,12 +26,10 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AccessTest {
     private static final int CLERK = 5;
@@ -158,55 +156,46 @@ class AccessTest {
         assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
 
         TxId own = scene.newId(owner);
-        TxId stored = scene.newId(owner >>> 32);
-        scene.catalog.shortOwnersEnd = stored.birth() + 1;
-        crane.say(new ToGateway.Resolve(3, own), new ToGateway.Resolve(4, stored));
+        crane.say(new ToGateway.Resolve(3, own));
         scene.runMillis(5);
         assertThat(scene.first.take(ToGroup.Fence.class))
                 .extracting(fence -> fence.question().id())
-                .containsExactly(own, stored);
+                .containsExactly(own);
     }
 
+    /** Release 0.3.0 put only the first 31 bits of the owner's number into an id, and two identities may have those in common. */
     @Test
-    @ExpectedToFail(value = "journal/bugs/two-identities-share-a-short-owner.md", withExceptions = AssertionError.class)
-    void anIdFromBeforeTheUpgradeBelongsToOnlyOneOfTwoIdentitiesThatBeginAlike() {
+    void onlyAnOperatorResolvesAnIdWithAShortOwner() {
         long owner = 0x1234_5678_0000_0001L;
         TxId stored = scene.newId(owner >>> 32);
-        scene.catalog.shortOwnersEnd = stored.birth() + 1;
 
-        scene.processAs(token(owner + 1, WRITE_YARD)).say(new ToGateway.Resolve(1, stored));
-        scene.runMillis(5);
-
+        for (long identity : List.of(owner, owner + 1)) {
+            ScriptedProcess crane = scene.processAs(token(identity, WRITE_YARD));
+            crane.say(new ToGateway.Resolve(1, stored), new ToGateway.Adopt(2, stored, 9));
+            scene.runMillis(5);
+            assertThat(crane.take(Failed.class))
+                    .extracting(failed -> failed.problem().code())
+                    .containsExactly(Code.FORBIDDEN, Code.FORBIDDEN);
+        }
         assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
+
+        scene.processAs(token(CLERK, new Grant(Right.ADMIN, Grant.EVERY_SHARE))).say(new ToGateway.Resolve(1, stored));
+        scene.runMillis(5);
+        assertThat(scene.first.take(ToGroup.Fence.class))
+                .extracting(fence -> fence.question().id())
+                .containsExactly(stored);
     }
 
     @Test
-    void anIdWithAShortOwnerThatIsBornNowBelongsToNobody() {
-        scene.catalog.shortOwnersEnd = scene.newId(CLERK).birth();
-        long owner = 0x1234_5678_0000_0001L;
-        ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD));
-
-        crane.say(new ToGateway.Resolve(1, scene.newId(owner >>> 32)));
-        scene.runMillis(5);
-
-        assertThat(scene.first.take(ToGroup.Fence.class)).isEmpty();
-    }
-
-    @Test
-    void aShortOwnerTakesNoSecondRationOnceItsIdsHaveExpired() {
+    void nobodyRunsAnIdWithAShortOwner() {
         long owner = 0x1234_5678_0000_0001L;
         TxId stored = scene.newId(owner >>> 32);
-        scene.catalog.shortOwnersEnd = stored.birth() + 1;
         ScriptedProcess crane = scene.processAs(token(owner, WRITE_YARD), scene.yard);
-        crane.say(new Submit(scene.attempt(stored, scene.yard)));
-        assertThat(scene.first.take(ToGroup.Validate.class)).hasSize(1);
-
-        scene.clock.observe(stored.birth() + Micros.of(Duration.ofHours(25)));
-        var forged = new TxId(stored.owner(), stored.origin(), stored.birth() - 1);
         List<Claim> claims = List.of(new Claim(scene.yard.id(), Key.of("k"), Claim.Mode.WRITE));
+
         crane.say(
-                new Submit(scene.attempt(forged, scene.yard)),
-                new ToGateway.AskTurn(forged, 1, 0, 1_000, 0, 1_000, "", claims));
+                new Submit(scene.attempt(stored, scene.yard)),
+                new ToGateway.AskTurn(stored, 1, 0, 1_000, 0, 1_000, "", claims));
 
         assertThat(scene.first.take(ToGroup.Validate.class)).isEmpty();
         assertThat(scene.first.take(ToGroup.QueueForTurn.class)).isEmpty();

@@ -44,7 +44,6 @@ final class ScriptedCatalog implements Catalog {
     int groupsAtFence;
 
     long startTime;
-    long shortOwnersEnd;
     boolean awaitsRestore;
     boolean pastRestoring = true;
     boolean answersFences = true;
@@ -109,11 +108,6 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public IdRanges closedShares() {
         return IdRanges.NONE;
-    }
-
-    @Override
-    public long shortOwnersEnd() {
-        return shortOwnersEnd;
     }
 
     @Override

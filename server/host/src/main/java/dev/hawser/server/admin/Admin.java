@@ -1,5 +1,7 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.server.directory.HeldRevocation;
+import java.util.function.Predicate;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -37,11 +39,13 @@ public final class Admin {
     private final Control control;
     private final Loop slowLoop;
     private final Survey survey;
+    private final Revoker revoker;
 
     private record Call(Confirmation confirmation, Answer<Object> answer) {}
 
     /** Makes an admin that works on the control loop, and leaves JSON to the slow one. */
-    public Admin(Control control, Loop slowLoop, Survey survey) {
+    public Admin(Control control, Loop slowLoop, Survey survey, Predicate<HeldRevocation> hold) {
+        revoker = new Revoker(control, survey, hold);
         this.control = control;
         this.slowLoop = slowLoop;
         this.survey = survey;
@@ -52,21 +56,23 @@ public final class Admin {
         Answer<Object> inJson = answer.after(result -> slowLoop.execute(() -> answer.accept(Json.write(result))));
         slowLoop.execute(() -> refusing(answer, () -> {
             Refusal.unless(arguments.length() <= MAX_ARGUMENT_CHARS, "the arguments are too long");
-            Runnable task = parse(command, arguments.isBlank() ? "{}" : arguments, new Call(confirmation, inJson));
+            Runnable task = parse(command, arguments.isBlank() ? "{}" : arguments, false, new Call(confirmation, inJson));
             control.loop().execute(() -> refusing(answer, task));
         }));
     }
 
-    private Runnable parse(String command, String arguments, Call call) {
+    private Runnable parse(String command, String arguments, boolean isRestoreStep, Call call) {
         if (command.equals("restore-step")) {
             RestoreStep step = Json.read(arguments, RestoreStep.class);
-            Runnable order = parse(step.command(), step.arguments(), call);
+            Runnable order = parse(step.command(), step.arguments(), true, call);
             return () -> duringRestore(step, order, call);
         }
         if (command.equals("revoke")) {
-            Revocation revocation = Json.read(arguments, Revocation.class);
-            Refusal.unless(revocation.kind() != null && revocation.value() != null, "say what to revoke");
-            return () -> revoke(revocation, call);
+            RevokeOrder order = Json.read(arguments, RevokeOrder.class);
+            Refusal.unless(order.kind() != null && order.value() != null, "say what to revoke");
+            return isRestoreStep
+                    ? () -> revoker.record(order.revocation(), call.confirmation, call.answer)
+                    : () -> revoker.revoke(order, call.confirmation, call.answer);
         }
         if (command.equals("create-index")) {
             IndexDefinition index = Json.read(arguments, IndexDefinition.class);
@@ -103,18 +109,6 @@ public final class Admin {
         }));
     }
 
-    /** A revocation outlasts its token by a day, as each server judges an expiry by its own clock. */
-    private void revoke(Revocation revocation, Call call) {
-        long now = TimeUnit.MICROSECONDS.toSeconds(control.loop().wallMicros());
-        // A gateway checks tokens only while it has the directory of the leaders that it hears, so a leader need do
-        // nothing.
-        submitEverywhere(
-                new Command.Revoke(revocation, now - TimeUnit.DAYS.toSeconds(1)),
-                "revoked",
-                (directory, group) -> true,
-                call);
-    }
-
     private static boolean hasLoggedIndexes(Directory directory, GroupReport group) {
         return group.indexesOrderedAt() >= directory.indexes().orderedAt();
     }
@@ -128,7 +122,7 @@ public final class Admin {
                         call.confirmation,
                         call.answer.after(directory -> new Reach(
                                         control, survey, directory.version(), group -> obeys.test(directory, group))
-                                .await(new Order.Done(result, directory.version()), call.answer)));
+                                .await(call.answer.after(replies -> call.answer.accept(new Order.Done(result, directory.version()))))));
     }
 
     private void dispatch(String command, Order order, Call call) {

@@ -20,12 +20,12 @@ import java.util.function.Predicate;
  * @param obeys tells by a leader's report whether its group has the order
  */
 record Reach(Control control, Survey survey, long version, Predicate<GroupReport> obeys) {
-    /** Gives the answer then, or fails as unavailable. It must be called on the control loop. */
-    <T> void await(T done, Answer<T> answer) {
-        look(control.loop().nowMicros() + control.paths().silence().patienceMicros(), done, answer);
+    /** Answers then, with the servers' reports, or fails as unavailable. It must be called on the control loop. */
+    void await(Answer<Map<Integer, Survey.Reply>> answer) {
+        look(control.loop().nowMicros() + control.paths().silence().patienceMicros(), answer);
     }
 
-    private <T> void look(long deadlineMicros, T done, Answer<T> answer) {
+    private void look(long deadlineMicros, Answer<Map<Integer, Survey.Reply>> answer) {
         Layout layout = Objects.requireNonNull(control.copy().latest()).layout();
         Answer<Map<Integer, Survey.Reply>> judge = answer.after(replies -> {
             List<Integer> gateways = layout.members().stream()
@@ -41,10 +41,10 @@ record Reach(Control control, Survey survey, long version, Predicate<GroupReport
             if (groups.stream()
                     .allMatch(group ->
                             gateways.isEmpty() && group.leadersReport().stream().allMatch(obeys))) {
-                answer.accept(done);
+                answer.accept(replies);
             } else if (control.loop().nowMicros() < deadlineMicros) {
                 control.loop()
-                        .schedule(control.paths().silence().tickMicros(), () -> look(deadlineMicros, done, answer));
+                        .schedule(control.paths().silence().tickMicros(), () -> look(deadlineMicros, answer));
             } else {
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE,

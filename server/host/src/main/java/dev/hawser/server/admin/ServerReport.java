@@ -1,5 +1,7 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.server.directory.Revocation;
+import java.util.Objects;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param certificateProblem empty unless its certificate has expired, its new files cannot be used, or it cannot renew its keys for tokens
+ * @param heldRevocations those that it enforces though the directory has not recorded them. Release 0.5.0 leaves it out
  * @param gateway null if it is no gateway
  */
 public record ServerReport(
@@ -38,4 +41,10 @@ public record ServerReport(
         List<ReplicaReport> replicas,
         List<Placer.PastStep> steps,
         HistoryReport history,
-        @Nullable GatewayReport gateway) {}
+        List<Revocation> heldRevocations,
+        @Nullable GatewayReport gateway) {
+
+    public ServerReport {
+        heldRevocations = Objects.requireNonNullElse(heldRevocations, List.of());
+    }
+}

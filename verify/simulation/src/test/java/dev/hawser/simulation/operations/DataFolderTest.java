@@ -3,6 +3,7 @@ package dev.hawser.simulation.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.admin.ClusterStatus;
@@ -117,38 +118,22 @@ class DataFolderTest {
         assertThat(site.settle().problems()).isEmpty();
     }
 
-    @Test
-    void anUpgradedClusterNotesOnceWhenShortOwnersEndAndANewOneHasNone() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"8, 9223372036854775807", "10, 3600000000"})
+    void theEndOfShortOwnersThatAnEarlierReleaseNotedOrLeftOutStaysReadable(int version, long end) throws IOException {
         var site = new Site(1);
         site.add(1, "");
         site.found(1, new Founding(77, site.members(), 1, 1));
-        Directory first = site.savedDirectory(1);
-        assertThat(first.releases().shortOwnersEnd()).isZero();
-        site.wipe(1);
-        site.saveDirectory(
-                1,
-                new Directory(
-                        first.cluster(),
-                        first.secret(),
-                        first.placement(),
-                        first.history(),
-                        first.provenance(),
-                        first.layout(),
-                        first.shares(),
-                        first.readOnly(),
-                        new Releases(8, List.of(), Long.MAX_VALUE),
-                        first.revocations(),
-                        first.indexes()));
+        site.backdate(1, new Releases(version, List.of(), end));
 
         site.start(1);
         site.runFor(5);
-        long end = site.server(1).catalog().shortOwnersEnd();
         site.crash(1);
         site.start(1);
         site.runFor(5);
 
-        assertThat(end).isBetween(Micros.ofSeconds(3_600), Micros.ofSeconds(3_610));
-        assertThat(site.server(1).catalog().shortOwnersEnd()).isEqualTo(end);
+        assertThat(site.settle().problems()).isEmpty();
+        assertThat(site.savedDirectory(1).releases()).isEqualTo(new Releases(Versions.CLUSTER.newest(), List.of(), end));
     }
 
     private static Map<String, ByteBuffer> contentsOf(Disk folder) throws IOException {

@@ -2,6 +2,7 @@ package dev.hawser.simulation.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Releases;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -189,6 +190,26 @@ final class Site {
         return Objects.requireNonNull(new DirectoryFile(disk(id).mount(newProcess("tool"))).load());
     }
 
+    /** Makes a folder that has only been founded look like an earlier release's. */
+    void backdate(int id, Releases releases) throws IOException {
+        Directory first = savedDirectory(id);
+        wipe(id);
+        saveDirectory(
+                id,
+                new Directory(
+                        first.cluster(),
+                        first.secret(),
+                        first.placement(),
+                        first.history(),
+                        first.provenance(),
+                        first.layout(),
+                        first.shares(),
+                        first.readOnly(),
+                        releases,
+                        first.revocations(),
+                        first.indexes()));
+    }
+
     void saveDirectory(int id, Directory directory) throws IOException {
         new DirectoryFile(disk(id).mount(newProcess("tool"))).save(directory);
     }
@@ -245,7 +266,7 @@ final class Site {
     }
 
     /** Gives a command to the first server that is ready, or else to the first that runs. */
-    String admin(String command, Order order) {
+    String admin(String command, Record order) {
         Server server = running.values().stream()
                 .map(Running::server)
                 .max(Comparator.comparing(Server::isReady))

@@ -2,6 +2,10 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.gateway.access.Credential;
+import dev.hawser.server.directory.Revocations;
+import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
@@ -27,12 +31,32 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RevocationsTest {
     private static final String SHARE = "share1";
     private static final Problem REVOKED = new Problem(Problem.Code.UNAUTHENTICATED, "revoked");
+    private static final long GIVEN_AT = 1_000;
+    private static final long ISSUED_AT = 2_000;
+    private static final Revocation FOR_GOOD =
+            new Revocation(Revocation.Kind.SUBJECT, "ann", Revocation.FOREVER, Revocation.FOREVER);
+
+    /** It is given after {@link #FOR_GOOD}, and before Ann's token is issued. */
+    private static final Revocation LETTING_BACK_IN =
+            new Revocation(Revocation.Kind.SUBJECT, "ann", GIVEN_AT + 1, Revocation.FOREVER);
+
     private static final Identity ANN = new Identity(
             "ann",
             0,
             Identity.FOREVER,
             Identity.UNRESTRICTED.grants(),
-            revocations -> revocations.cover(Revocation.Kind.SUBJECT, "ann", 0) ? REVOKED : null);
+            new Credential() {
+                @Override
+                public @Nullable Problem withdrawal(Revocations revocations) {
+                    return revokedBy(revocations).isEmpty() ? null : REVOKED;
+                }
+
+                @Override
+                public List<Revocation> revokedBy(Revocations revocations) {
+                    return Stream.ofNullable(revocations.covering(Revocation.Kind.SUBJECT, "ann", ISSUED_AT))
+                            .toList();
+                }
+            });
 
     private final Scenario story = new Scenario(Shape.plain(1, 3, 2));
     private final SimulatedServer gateway = story.cluster.addServer(false, true);
@@ -117,16 +141,109 @@ class RevocationsTest {
                 .contains("gateways [" + far.id() + "] and groups [2]");
     }
 
+    /** This is the limit that docs/limits.md names. The gateway cannot tell a directory that revokes from one that is dead. */
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-cut-off-gateway-serves-a-revoked-token.md",
-            withExceptions = AssertionError.class)
-    void aGatewayThatIsCutOffWithAGroupServesNoRevokedToken() {
-        cutOffWithItsGroup();
-        var unused = revoke();
-        story.passMillis(5_000);
+    void aGatewayThatNoOperatorReachesServesOnUntilItIsBack() {
+        Runnable heal = cutOffWithItsGroup();
+
+        assertThat(answerTo(revoke())).contains("the order is recorded, but gateways [" + gateway.id() + "]");
+        assertThat(count(ann)).isInstanceOf(Outcome.Committed.class);
+
+        heal.run();
+        story.cluster.awaitReady();
+        story.await(revoke());
+        assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aRevocationSaysHowManySessionsItHasEnded() {
+        var misspelt = new Revocation(Revocation.Kind.SUBJECT, "anne", Revocation.FOREVER, Revocation.FOREVER);
+
+        assertThat(done(give(operator, misspelt)).sessions()).isZero();
+        RevokeOrder.Done done = done(revoke());
+
+        assertThat(done.sessions()).isEqualTo(1);
+        assertThat(done.identities()).containsExactly("ann");
+    }
+
+    @Test
+    void withoutTheDirectoryTheGatewaysEnforceARevocationAndRecordItLater() {
+        SimulatedServer directory = directory();
+        directory.kill();
+        story.passMillis(4_000);
+        assertThat(count(ann)).isInstanceOf(Outcome.Committed.class);
+
+        assertThat(answerTo(revoke()))
+                .contains("not recorded yet", gateway.id() + "] enforce it", "Sessions ended: 1")
+                .doesNotContain("have not confirmed");
+        assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
+        assertThat(count(operator)).isInstanceOf(Outcome.Committed.class);
+
+        directory.start();
+        story.cluster.awaitReady();
+        story.passMillis(10_000);
+        assertThat(recorded()).containsExactly(FOR_GOOD);
+    }
+
+    @Test
+    void aHeldRevocationOutlastsTheRestartOfEveryServer() {
+        SimulatedServer directory = directory();
+        directory.kill();
+        var unused = answerTo(revoke());
+
+        List<SimulatedServer> others = story.cluster.servers().stream()
+                .filter(server -> server.id() != directory.id())
+                .toList();
+        others.forEach(SimulatedServer::kill);
+        others.forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+        assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
+
+        directory.start();
+        story.passMillis(15_000);
+        assertThat(recorded()).containsExactly(FOR_GOOD);
+    }
+
+    @Test
+    void aGatewayThatWasDownLearnsOfAHeldRevocation() {
+        directory().kill();
+        gateway.kill();
+        assertThat(answerTo(revoke())).contains("Gateways [" + gateway.id() + "] have not confirmed");
+
+        gateway.start();
+        story.passMillis(3_000);
 
         assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
+        assertThat(count(operator)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void onlyTheDirectoryLetsASubjectBackIn() {
+        story.await(revoke());
+        directory().kill();
+
+        assertThat(answerTo(give(operator, LETTING_BACK_IN))).contains("has no leader");
+
+        assertThat(gateway.catalog().revocations().all()).containsExactly(FOR_GOOD);
+    }
+
+    @Test
+    void aServerThatComesBackWithAHeldRevocationShutsNobodyOutWhoHasBeenLetBackIn() {
+        SimulatedServer directory = directory();
+        directory.kill();
+        var unused = answerTo(revoke());
+        gateway.kill();
+        directory.start();
+        story.passMillis(15_000);
+        assertThat(recorded()).containsExactly(FOR_GOOD);
+        story.await(give(operator, LETTING_BACK_IN));
+
+        gateway.start();
+        story.cluster.awaitReady();
+        story.passMillis(10_000);
+
+        assertThat(recorded()).containsExactly(LETTING_BACK_IN);
+        assertThat(gateway.catalog().revocations().all()).containsExactly(LETTING_BACK_IN);
     }
 
     private Runnable leave(Absence absence) {
@@ -149,11 +266,11 @@ class RevocationsTest {
     }
 
     /** Leaves the directory and the operator's gateway on one side, and all other servers on the other. */
-    private void cutOffWithItsGroup() {
+    private Runnable cutOffWithItsGroup() {
         int directory = story.cluster.status().groups().get(0).leader();
         Set<String> side =
                 Set.of(story.cluster.server(directory).host(), story.gateway().host());
-        story.cluster
+        return story.cluster
                 .network()
                 .partition(side::contains, host -> SimulatedServer.isServer(host) && !side.contains(host));
     }
@@ -167,8 +284,28 @@ class RevocationsTest {
     }
 
     private static CompletableFuture<String> revokeBy(SimulatedClient operator) {
-        var revocation = new Revocation(Revocation.Kind.SUBJECT, "ann", Revocation.FOREVER, Revocation.FOREVER);
-        return operator.hawser().adminAsync("revoke", Json.write(revocation));
+        return give(operator, FOR_GOOD);
+    }
+
+    private static CompletableFuture<String> give(SimulatedClient operator, Revocation revocation) {
+        return operator.hawser().adminAsync("revoke", Json.write(RevokeOrder.of(revocation, GIVEN_AT)));
+    }
+
+    private String answerTo(CompletableFuture<String> order) {
+        return story.cluster.await(order.exceptionally(Throwable::getMessage), Micros.ofSeconds(15), "the order ends");
+    }
+
+    private RevokeOrder.Done done(CompletableFuture<String> order) {
+        return Json.read(story.await(order), RevokeOrder.Done.class);
+    }
+
+    private List<Revocation> recorded() {
+        return Json.read(story.await(operator.hawser().adminAsync("revocations", "{}")), Revocations.class)
+                .all();
+    }
+
+    private SimulatedServer directory() {
+        return story.cluster.server(story.cluster.status().groups().get(0).leader());
     }
 
     private Outcome<?> count(SimulatedClient client) {

@@ -1,7 +1,9 @@
 package dev.hawser.server.gateway.access;
 
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What an identity was proved with. It can be withdrawn before it expires. */
@@ -14,4 +16,9 @@ public interface Credential {
     /** Returns why it no longer counts, or null if it does. Every session asks at each tick, so this must be quick. */
     @Nullable
     Problem withdrawal(Revocations revocations);
+
+    /** Returns those of the revocations that name it. */
+    default List<Revocation> revokedBy(Revocations revocations) {
+        return List.of();
+    }
 }

@@ -26,13 +26,9 @@ public record Identity(String name, long owner, long validForMicros, List<Grant>
         this(name, owner, validForMicros, grants, Credential.IRREVOCABLE);
     }
 
-    /**
-     * Tells whether the id is this identity's to use and to resolve. Release 0.3.0 gave it only the first 31 bits of its number, and
-     * applications may have stored ids with those. Such an id counts only if it was born before the given time.
-     */
-    public boolean owns(TxId id, long shortOwnersEnd) {
-        return id.owner() == owner
-                || (id.owner() != 0 && id.owner() == owner >>> Integer.SIZE && id.birth() < shortOwnersEnd);
+    /** Tells whether the id is this identity's to use and to resolve. */
+    public boolean owns(TxId id) {
+        return id.owner() == owner;
     }
 
     public boolean may(Right right, String share) {

@@ -41,7 +41,7 @@ final class AttemptCheck {
                 attempt.id().birth(),
                 Math.max(attempt.snapshot(), attempt.acknowledgement().highestTime()));
         ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
-        if (!caller.mayUse(attempt.id())) {
+        if (!caller.identity().owns(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         }
         EncodedParts parts = EncodedParts.of(attempt.parts());

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.lane;
 
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.ToProcess;
@@ -12,12 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** A session, as seen by the parts that carry out its requests. */
 public interface Caller {
     Identity identity();
-
-    /** Tells whether the id is this session's to adopt and to resolve. */
-    boolean owns(TxId id);
-
-    /** Tells whether the session may have leaders work under the id, which they charge to its owner. */
-    boolean mayUse(TxId id);
 
     /** Returns the share if the session has it open, or if the directory has it and the session may read it. */
     @Nullable

@@ -77,7 +77,7 @@ final class FullHeaps {
      * the identity's writes are refused anyway, and nobody may do it to another.
      */
     boolean allowsWideFence(Caller caller, TxId id) {
-        return caller.owns(id)
+        return caller.identity().owns(id)
                 && caller.identity().mayWriteSomewhere()
                 && heap.clusterLevel().isAtLeast(Heap.Level.EXHAUSTED);
     }

@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.EndedSessions;
 import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
@@ -126,7 +127,8 @@ public final class Lane {
                 new Origins(loop),
                 new Referrals(loop, shared.catalog, shared.loads, paths.silence()),
                 new SpareWriters(SPARE_WRITERS),
-                counts);
+                counts,
+                new EndedSessions());
     }
 
     public Loop loop() {
@@ -172,6 +174,13 @@ public final class Lane {
 
     /** Reports on this lane alone, and leaves out what only the hub knows. */
     public GatewayReport report() {
+        // Whoever has just revoked a token is told of all sessions that this ends.
+        for (Connection connection : List.copyOf(connections.values())) {
+            Session session = connection.session();
+            if (session != null) {
+                session.checkToken();
+            }
+        }
         List<GatewayReport.Subscriber> subscribers = new ArrayList<>();
         int overloaded = 0;
         for (Connection connection : connections.values()) {
@@ -190,7 +199,8 @@ public final class Lane {
                 services.turns().count(),
                 services.counts().totals(),
                 GatewayReport.slowestOf(subscribers),
-                List.of());
+                List.of(),
+                services.ended().report(services.catalog().revocations()));
     }
 
     private void take(int server, ToLane message) {

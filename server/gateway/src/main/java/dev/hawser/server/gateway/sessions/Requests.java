@@ -275,7 +275,7 @@ final class Requests {
     private void resolve(Resolve resolve, int bytes) {
         // A birth from the future is left to the directory, which waits: this server may only be late to hear the time.
         Identity identity = caller.identity();
-        if (!caller.owns(resolve.id()) && !identity.isAdmin()) {
+        if (!identity.owns(resolve.id()) && !identity.isAdmin()) {
             answerForAnotherOwner(resolve, bytes);
             return;
         }
@@ -315,7 +315,7 @@ final class Requests {
     private void adopt(ToGateway.Adopt adopt, int bytes) {
         ByteReader.require(adopt.adopter() != 0, "an adopter's number is 0");
         Problem problem = null;
-        if (!caller.owns(adopt.id())) {
+        if (!caller.identity().owns(adopt.id())) {
             problem = new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         } else if (!origins.admit(adopt.id())) {
             problem = Origins.TOO_MANY;

@@ -8,6 +8,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Credential;
+import dev.hawser.server.gateway.access.EndedSessions;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Commits;
@@ -52,7 +53,8 @@ record Services(
         Origins origins,
         Referrals referrals,
         SpareWriters writers,
-        Counts counts) {
+        Counts counts,
+        EndedSessions ended) {
 
     Fetches fetches() {
         return new Fetches(routes, rounds, catalog, history);

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
@@ -31,7 +30,6 @@ import dev.hawser.server.gateway.lookup.UnopenedWrites;
 import dev.hawser.server.gateway.turns.TurnIfDenied;
 import dev.hawser.server.gateway.turns.TurnTaker;
 import dev.hawser.server.peers.ToLane;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,9 +41,6 @@ final class Session implements Caller, Fetches.Reader {
 
     /** A process that dies after announcing a silence keeps its session for so long. */
     private static final long LONGEST_ANNOUNCED_SILENCE_MICROS = Micros.ofSeconds(600);
-
-    /** A process chooses its ids' births, so without this a short owner would give it a second ration for ever. */
-    private static final long SHORT_OWNERS_USE_MICROS = Micros.of(Duration.ofDays(1));
 
     private final Services services;
     private final Outlet outlet;
@@ -321,6 +316,9 @@ final class Session implements Caller, Fetches.Reader {
     void checkToken() {
         Problem withdrawal = services.withdrawalOf(identity);
         if (withdrawal != null) {
+            if (!shortcut) {
+                services.ended().add(identity, services.catalog().revocations());
+            }
             dismiss.accept(withdrawal);
         } else if (identity.validForMicros() != Identity.FOREVER
                 && services.routes().loop().nowMicros() - identifiedAtMicros >= identity.validForMicros()) {
@@ -410,17 +408,6 @@ final class Session implements Caller, Fetches.Reader {
 
     void onSilence() {
         services.turns().onSilence(turnTaker);
-    }
-
-    @Override
-    public boolean owns(TxId id) {
-        return identity.owns(id, services.catalog().shortOwnersEnd());
-    }
-
-    @Override
-    public boolean mayUse(TxId id) {
-        return id.owner() == identity.owner()
-                || (owns(id) && services.routes().clock().now() - id.birth() < SHORT_OWNERS_USE_MICROS);
     }
 
     @Override

@@ -108,7 +108,7 @@ public final class Turns {
                 .map(claim -> taker.caller.share(claim.share()))
                 .anyMatch(share -> share != null && !share.writable());
         long limitMicros = limitFor(ask, asReader);
-        if (!taker.caller.mayUse(ask.id())
+        if (!taker.caller.identity().owns(ask.id())
                 || ask.longMicros() > limitMicros
                 || isWaived(ask)
                 || !queue(taker, ask, bytes, rank, asReader, leaderHasIt)) {

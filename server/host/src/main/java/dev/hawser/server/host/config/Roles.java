@@ -39,14 +39,14 @@ public record Roles(List<String> claims, Map<String, List<Grant>> grants) {
                 : Stream.empty();
     }
 
-    /** A claim's own name may have dots too, as some providers demand a URL there. */
+    /** A name on the way may have dots too, as a URL has, or the id of one of Keycloak's clients. */
     private static @Nullable Object find(Map<?, ?> object, String path) {
-        int dot = path.indexOf('.');
-        if (object.containsKey(path) || dot < 0) {
-            return object.get(path);
+        Object found = object.get(path);
+        for (int dot = path.indexOf('.'); found == null && dot >= 0; dot = path.indexOf('.', dot + 1)) {
+            if (object.get(path.substring(0, dot)) instanceof Map<?, ?> inner) {
+                found = find(inner, path.substring(dot + 1));
+            }
         }
-        return object.get(path.substring(0, dot)) instanceof Map<?, ?> inner
-                ? find(inner, path.substring(dot + 1))
-                : null;
+        return found;
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.config;
 
+import java.time.Duration;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -18,12 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param key its private key, in PEM (PKCS #8)
  * @param authority the authorities that sign servers' certificates, in PEM
  * @param tokenKeys a file or address with the public keys that tokens are signed by
+ * @param keysOutage how long the last keys serve while their source fails
+ * @param tokenIssuer what a token's {@code iss} must be, or null if it must have none
  */
 public record SecurityConfig(
         Path certificate,
         Path key,
         Path authority,
         URI tokenKeys,
+        Duration keysOutage,
         @Nullable String tokenIssuer,
         String tokenAudience,
         Roles roles) {
@@ -36,6 +40,10 @@ public record SecurityConfig(
     private static final String JWKS_URL = "security.jwks-url";
     private static final String ISSUER = "security.token-issuer";
     private static final String AUDIENCE = "security.token-audience";
+    private static final String KEYS_OUTAGE = "security.keys-outage-seconds";
+    private static final int DEFAULT_OUTAGE_SECONDS = 3_600;
+    private static final int MIN_OUTAGE_SECONDS = 10;
+    private static final int MAX_OUTAGE_SECONDS = 30 * 24 * 3_600;
 
     // Security is off by default, as it needs certificates and keys, and without it a server keeps to loopback. It
     // gains privacy and rights by share; that gain was not measured. Turn it on whenever other machines can reach the
@@ -54,6 +62,9 @@ public record SecurityConfig(
             settings.require(
                     AUDIENCE,
                     "an identity provider signs for many services with the same keys, so name what a token's 'aud' must hold for this cluster");
+            settings.require(
+                    ISSUER,
+                    "an identity provider may sign for many tenants with the same keys, so name what a token's 'iss' must be");
         }
         Optional<URI> keyFile = settings.readableFile(TOKEN_KEY).map(Path::toUri);
         Optional<URI> keyAddress = settings.text(JWKS_URL).map(url -> jwksAddress(settings, url));
@@ -62,6 +73,7 @@ public record SecurityConfig(
                 requiredFile(settings, KEY),
                 requiredFile(settings, AUTHORITY),
                 keyFile.or(() -> keyAddress).orElse(URI.create("")),
+ Duration.ofSeconds(settings.number(KEYS_OUTAGE, MIN_OUTAGE_SECONDS, MAX_OUTAGE_SECONDS, DEFAULT_OUTAGE_SECONDS)),
                 settings.text(ISSUER).orElse(null),
                 settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE),
                 Roles.from(settings));

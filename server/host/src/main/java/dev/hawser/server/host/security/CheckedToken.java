@@ -1,5 +1,9 @@
 package dev.hawser.server.host.security;
 
+import java.util.function.Supplier;
+import dev.hawser.server.directory.Revocation;
+import java.util.ArrayList;
+import java.util.List;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Revocation.Kind;
@@ -15,15 +19,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a session remembers of its token, in order to notice that it has been withdrawn.
  *
+ * @param names its subject, and the other names that it gives its bearer
  * @param id empty if the token has none
  * @param issuedAt in seconds since 1970, and 0 if the token does not say
  */
 public record CheckedToken(
-        String subject, String id, String fingerprint, long issuedAt, Instant expiry, BooleanSupplier keyCounts)
+        List<String> names, String id, String fingerprint, long issuedAt, Instant expiry, Supplier<@Nullable Problem> keyWithdrawal)
         implements Credential {
     private static final Problem REVOKED = new Problem(Problem.Code.UNAUTHENTICATED, "the token has been revoked");
-    private static final Problem KEY_WITHDRAWN =
-            new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
+    private static final Problem TOO_OLD = new Problem(
+            Problem.Code.UNAUTHENTICATED,
+            "the token has been revoked with all others of its age, as after a restore; get a new one, whose 'iat' says when it was issued");
 
     /** Leaves the signature out, as a bearer can turn one valid signature into another. */
     public static String fingerprintOf(SignedJWT token) {
@@ -37,15 +43,35 @@ public record CheckedToken(
 
     @Override
     public @Nullable Problem withdrawal(Revocations revocations) {
-        if (revocations.cover(Kind.SUBJECT, subject, issuedAt)
-                || revocations.cover(Kind.TOKEN_ID, id, issuedAt)
-                || revocations.cover(Kind.FINGERPRINT, fingerprint, issuedAt)) {
-            return REVOKED;
+        List<Revocation> against = revokedBy(revocations);
+        if (!against.isEmpty()) {
+            return against.get(0).namesAll() ? TOO_OLD : REVOKED;
         }
         // The session counts the token's life down by itself, but does not see the time of day step ahead.
         if (!Instant.now().isBefore(expiry)) {
             return EXPIRED;
         }
-        return keyCounts.getAsBoolean() ? null : KEY_WITHDRAWN;
+        return keyWithdrawal.get();
+    }
+
+    @Override
+    public List<Revocation> revokedBy(Revocations revocations) {
+        if (revocations.all().isEmpty()) {
+            return List.of();
+        }
+        List<Revocation> found = new ArrayList<>(0);
+        for (String name : names) {
+            addIfAny(revocations.covering(Kind.SUBJECT, name, issuedAt), found);
+        }
+        addIfAny(revocations.covering(Kind.TOKEN_ID, id, issuedAt), found);
+        addIfAny(revocations.covering(Kind.FINGERPRINT, fingerprint, issuedAt), found);
+        addIfAny(revocations.coveringAll(fingerprint, issuedAt), found);
+        return found;
+    }
+
+    private static void addIfAny(@Nullable Revocation revocation, List<Revocation> found) {
+        if (revocation != null) {
+            found.add(revocation);
+        }
     }
 }

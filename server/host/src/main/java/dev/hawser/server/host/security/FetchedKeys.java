@@ -1,5 +1,10 @@
 package dev.hawser.server.host.security;
 
+import java.util.concurrent.TimeUnit;
+import com.nimbusds.jose.util.BoundedInputStream;
+import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.ResourceRetriever;
 import java.io.IOException;
@@ -23,9 +28,12 @@ final class FetchedKeys implements TokenKeys.Source {
     private static final int FETCH_TIMEOUT_MILLIS = 2_000;
     private static final int MAX_KEY_SET_BYTES = 256 << 10;
     private static final Duration SAVE_PERIOD = Duration.ofMinutes(5);
+    private static final int TOO_MANY_REQUESTS = 429;
+    private static final Duration USUAL_REST = Duration.ofSeconds(10);
 
-    private final ResourceRetriever retriever =
-            new DefaultResourceRetriever(FETCH_TIMEOUT_MILLIS, FETCH_TIMEOUT_MILLIS, MAX_KEY_SET_BYTES);
+    /** A withdrawn key goes unnoticed for as long as a rest lasts. */
+    private static final Duration LONGEST_REST = Duration.ofMinutes(5);
+
     private final URL address;
 
     /** It has three lines: the address, the time of the fetch, and the public keys. */
@@ -34,6 +42,7 @@ final class FetchedKeys implements TokenKeys.Source {
     private final BooleanSupplier maySave;
     private String savedKeys = "";
     private Instant savedAt = Instant.EPOCH;
+    private long restsUntilNanos = System.nanoTime();
 
     /** Takes the keys that were fetched at some time. */
     interface Taker {
@@ -48,12 +57,34 @@ final class FetchedKeys implements TokenKeys.Source {
 
     @Override
     public String read() throws IOException {
-        try {
-            return KeySet.usableKeysOf(retriever.retrieveResource(address).getContent())
+        if (System.nanoTime() - restsUntilNanos < 0) {
+            throw new IOException("it has asked the servers to wait");
+        }
+        var connection = (HttpURLConnection) address.openConnection();
+        connection.setConnectTimeout(FETCH_TIMEOUT_MILLIS);
+        connection.setReadTimeout(FETCH_TIMEOUT_MILLIS);
+        int status = connection.getResponseCode();
+        if (status != HttpURLConnection.HTTP_OK) {
+            if (status == TOO_MANY_REQUESTS || connection.getHeaderField("Retry-After") != null) {
+                restsUntilNanos = System.nanoTime() + restAskedBy(connection).toNanos();
+            }
+            connection.disconnect();
+            throw new IOException("it answers with status " + status);
+        }
+        try (InputStream body = new BoundedInputStream(connection.getInputStream(), MAX_KEY_SET_BYTES)) {
+            return KeySet.usableKeysOf(new String(body.readAllBytes(), StandardCharsets.UTF_8))
                     .toString();
         } catch (ParseException | RuntimeException malformed) {
             throw new IOException(malformed.getMessage(), malformed);
         }
+    }
+
+    /** The header has a number of seconds, or a date. */
+    private static Duration restAskedBy(HttpURLConnection connection) {
+        long nowMillis = System.currentTimeMillis();
+        long untilMillis = connection.getHeaderFieldDate("Retry-After", nowMillis + USUAL_REST.toMillis());
+        long seconds = connection.getHeaderFieldLong("Retry-After", TimeUnit.MILLISECONDS.toSeconds(untilMillis - nowMillis));
+        return Duration.ofSeconds(Math.max(0, Math.min(seconds, LONGEST_REST.toSeconds())));
     }
 
     @Override

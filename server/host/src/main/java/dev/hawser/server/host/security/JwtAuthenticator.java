@@ -1,5 +1,7 @@
 package dev.hawser.server.host.security;
 
+import com.nimbusds.jwt.JWTClaimNames;
+import java.util.Objects;
 import com.nimbusds.jose.HeaderParameterNames;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObject;
@@ -49,9 +51,12 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             new JOSEObjectType("application/at+jwt"),
             null);
 
+    private static final DefaultJWTClaimsVerifier<SecurityContext> TIMES = new DefaultJWTClaimsVerifier<>(null, Set.of("exp"));
+
     private final TokenKeys keys;
     private final Roles roles;
-    private final DefaultJWTClaimsVerifier<SecurityContext> claims;
+    private final @Nullable String issuer;
+    private final String audience;
     private final Semaphore roomToAwaitKeys = new Semaphore(MAX_WAITING);
     private final ExecutorService helloCheckers = newCheckers("hawser-tokens");
 
@@ -63,16 +68,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     /** The supplier gives null until the server has joined its cluster. Nothing is saved in the folder before that. */
     public JwtAuthenticator(SecurityConfig config, Path dataFolder, Supplier<@Nullable Secret> clusterSecret) {
         this.clusterSecret = clusterSecret;
-        keys = new TokenKeys(config.tokenKeys(), dataFolder, () -> clusterSecret.get() != null);
+        keys = new TokenKeys(config.tokenKeys(), config.keysOutage(), dataFolder, () -> clusterSecret.get() != null);
         roles = config.roles();
-        claims = new DefaultJWTClaimsVerifier<>(
-                config.tokenAudience(),
-                config.tokenIssuer() == null
-                        ? null
-                        : new JWTClaimsSet.Builder()
-                                .issuer(config.tokenIssuer())
-                                .build(),
-                Set.of("exp"));
+        issuer = config.tokenIssuer();
+        audience = config.tokenAudience();
     }
 
     private static ExecutorService newCheckers(String name) {
@@ -137,21 +136,38 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         try {
             SignedJWT parsed = parse(token);
             TYPES.verify(parsed.getHeader().getType(), null);
+            if (!KeySet.ALGORITHMS.contains(parsed.getHeader().getAlgorithm())) {
+                throw new BadJOSEException("its algorithm is none of RS, PS and ES");
+            }
             if (putOff != null && keys.needsFetch(parsed.getHeader())) {
                 putOff.run();
                 return;
             }
             Key signer = signerOf(parsed);
-            claims.verify(parsed.getJWTClaimsSet(), null);
-            identity = TokenClaims.identity(parsed, () -> keys.include(signer), roles, secret);
+            requireOwn(parsed.getJWTClaimsSet());
+ TIMES.verify(parsed.getJWTClaimsSet(), null);
+            identity = TokenClaims.identity(parsed, () -> keys.withdrawalOf(signer), roles, secret);
         } catch (KeySourceException unreachable) {
-            answer.reject(new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens."));
+            answer.reject(TokenKeys.NO_KEYS);
             return;
         } catch (ParseException | BadJOSEException | JOSEException | RuntimeException | StackOverflowError bad) {
             answer.reject(new Problem(Problem.Code.UNAUTHENTICATED, "The token is not accepted: " + bad.getMessage()));
             return;
         }
         answer.accept(identity);
+    }
+
+    /** Keys may be shared by tenants, services and clusters, so a signature does not show that a token is meant for this one. */
+    private void requireOwn(JWTClaimsSet token) throws BadJOSEException {
+        if (!Objects.equals(token.getClaim(JWTClaimNames.ISSUER), issuer)) {
+            throw new BadJOSEException(
+                    issuer == null
+                            ? "it names an issuer, so the servers must name that as 'security.token-issuer'"
+                            : "its issuer ('iss') is not the servers' 'security.token-issuer'");
+        }
+        if (!token.getAudience().contains(audience)) {
+            throw new BadJOSEException("its audience ('aud') is not the servers' 'security.token-audience'");
+        }
     }
 
     private Key signerOf(SignedJWT token) throws JOSEException, BadJOSEException {

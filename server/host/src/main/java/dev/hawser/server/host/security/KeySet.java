@@ -1,5 +1,7 @@
 package dev.hawser.server.host.security;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWK;
@@ -26,6 +28,10 @@ import org.slf4j.LoggerFactory;
 /** The public keys that one text holds, as a key set in JSON or as one key in PEM. */
 record KeySet(String text, Set<Key> all, Function<JWSHeader, List<Key>> selector) {
     static final KeySet EMPTY = new KeySet("", Set.of(), header -> List.of());
+
+    /** None uses a shared secret, with which every server could sign tokens. */
+    static final Set<JWSAlgorithm> ALGORITHMS = Stream.concat(JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
+            .collect(Collectors.toUnmodifiableSet());
 
     private static final Logger LOG = LoggerFactory.getLogger(KeySet.class);
 
@@ -59,12 +65,9 @@ record KeySet(String text, Set<Key> all, Function<JWSHeader, List<Key>> selector
         return new JWKSet(usable).toPublicJWKSet();
     }
 
-    /** Returns the keys that may have signed a token. None has by a shared secret, with which every server could sign tokens. */
+    /** Returns the keys that may have signed a token, whose algorithm is one of the {@link #ALGORITHMS}. */
     List<Key> candidates(JWSHeader header) {
         JWSAlgorithm algorithm = header.getAlgorithm();
-        if (!JWSAlgorithm.Family.RSA.contains(algorithm) && !JWSAlgorithm.Family.EC.contains(algorithm)) {
-            return List.of();
-        }
         // A thumbprint in the header is left out, as a set need not repeat it.
         return selector.apply(
                 new JWSHeader.Builder(algorithm).keyID(header.getKeyID()).build());

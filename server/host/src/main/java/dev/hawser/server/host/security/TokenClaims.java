@@ -1,5 +1,8 @@
 package dev.hawser.server.host.security;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.wire.Problem;
+import java.util.function.Supplier;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.runtime.Micros;
@@ -20,10 +23,17 @@ public final class TokenClaims {
     /** The claim that lists the grants, each a right and a pattern, such as {@code write:yard/*}. */
     public static final String GRANTS = "hawser";
 
+    /**
+     * The claims by which a revocation finds a token. Most providers' {@code sub} is an opaque id, and operators know people by these others.
+     * Some of those can be chosen by their bearers, so they serve only to refuse.
+     */
+    public static final List<String> NAMES =
+            List.of("sub", "preferred_username", "email", "upn", "username", "cognito:username");
+
     private TokenClaims() {}
 
     /** Reads the claims of a token whose signature, audience and issuer have been checked. */
-    static Identity identity(SignedJWT token, BooleanSupplier keyCounts, Roles roles, Secret secret)
+    static Identity identity(SignedJWT token, Supplier<@Nullable Problem> keyWithdrawal, Roles roles, Secret secret)
             throws ParseException {
         JWTClaimsSet claims = token.getJWTClaimsSet();
         Instant expiry = claims.getExpirationTime().toInstant();
@@ -35,7 +45,7 @@ public final class TokenClaims {
         if (subject == null) {
             throw new IllegalArgumentException("it needs the claim 'sub'");
         }
-        List<String> own = claims.getStringListClaim(GRANTS);
+        List<String> own = claims.getClaim(GRANTS) instanceof String one ? List.of(one) : claims.getStringListClaim(GRANTS);
         List<Grant> ofRoles = roles.grantsOf(claims.getClaims());
         if (own == null && ofRoles.isEmpty()) {
             throw new IllegalArgumentException(
@@ -43,14 +53,19 @@ public final class TokenClaims {
                             .formatted(GRANTS, String.join("' or '", roles.claims())));
         }
         var credential = new CheckedToken(
-                subject,
+                NAMES.stream()
+                        .map(claims::getClaim)
+                        .filter(String.class::isInstance)
+                        .map(String.class::cast)
+                        .distinct()
+                        .toList(),
                 Objects.toString(claims.getJWTID(), ""),
                 CheckedToken.fingerprintOf(token),
                 claims.getIssueTime() == null
                         ? 0
                         : claims.getIssueTime().toInstant().getEpochSecond(),
                 expiry,
-                keyCounts);
+                keyWithdrawal);
         Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);
         return new Identity(
                 subject,

@@ -1,5 +1,7 @@
 package dev.hawser.server.host.security;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.wire.Problem;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.KeySourceException;
 import dev.hawser.kernel.bytes.SavedText;
@@ -33,8 +35,10 @@ final class TokenKeys implements AutoCloseable {
     /** How long a token waits for a fetch, and how old the keys may be before that is a problem. */
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
-    /** How long the last keys serve while their source fails. */
-    private static final Duration OUTAGE = Duration.ofDays(1);
+    static final Problem NO_KEYS = new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens.");
+
+    private static final Problem WITHDRAWN =
+            new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
 
     /** Where the keys come from. Reading may block. */
     interface Source {
@@ -48,6 +52,10 @@ final class TokenKeys implements AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-token-keys", true));
     private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
     private final URI location;
+
+    /** How long the last keys serve while their source fails. */
+    private final Duration outage;
+
     private final boolean isFile;
     private final Source source;
 
@@ -57,7 +65,8 @@ final class TokenKeys implements AutoCloseable {
     private volatile String failure = "";
 
     /** Takes an address or a file with a key set, or a file with one public key in PEM. */
-    TokenKeys(URI location, Path dataFolder, BooleanSupplier maySave) {
+    TokenKeys(URI location, Duration outage, Path dataFolder, BooleanSupplier maySave) {
+ this.outage = outage;
         this.location = location;
         isFile = "file".equals(location.getScheme());
         try {
@@ -95,19 +104,23 @@ final class TokenKeys implements AutoCloseable {
         if (isFile) {
             read();
         }
-        if (isOlderThan(OUTAGE)) {
+        if (isOlderThan(outage)) {
             throw new KeySourceException("no keys have come from " + location);
         }
         return keys.candidates(header);
     }
 
-    /** Tells whether the source had the key when it last answered. It never blocks. */
-    boolean include(Key key) {
-        return keys.all().contains(key);
+    /** Returns why the key no longer counts, or null if it does. It never blocks. */
+    @Nullable
+    Problem withdrawalOf(Key key) {
+        if (!keys.all().contains(key)) {
+            return WITHDRAWN;
+        }
+        return isOlderThan(outage) ? NO_KEYS : null;
     }
 
     boolean canAcceptAnyToken() {
-        return !isOlderThan(OUTAGE) && !keys.all().isEmpty();
+        return !isOlderThan(outage) && !keys.all().isEmpty();
     }
 
     /** Returns what an operator should know of the keys, or the empty string. */
@@ -118,7 +131,7 @@ final class TokenKeys implements AutoCloseable {
         }
         return isOlderThan(PATIENCE) && firstRefresh.isDone()
                 ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
-                        .formatted(readAt.plus(OUTAGE), location, cause)
+                        .formatted(readAt.plus(outage), location, cause)
                 : "";
     }
 
@@ -141,7 +154,7 @@ final class TokenKeys implements AutoCloseable {
             failure = "";
         } catch (IOException failed) {
             if (failure.isEmpty()) {
-                LOG.warn("Cannot use {}, so its earlier keys count for up to a day: {}", location, failed.toString());
+                LOG.warn("Cannot use {}, so its earlier keys count until {}: {}", location, readAt.plus(outage), failed.toString());
             }
             failure = failed.toString();
         }

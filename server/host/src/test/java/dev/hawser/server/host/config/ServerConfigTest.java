@@ -67,11 +67,12 @@ class ServerConfigTest {
     }
 
     @Test
-    void keysFromAnIdentityProviderNeedAnAudience() {
+    void keysFromAnIdentityProviderNeedAnAudienceAndAnIssuer() {
         String provider = MINIMAL + "security.jwks-url = 'https://login.example/keys'\n";
 
         assertThatThrownBy(() -> load(provider, Map.of())).hasMessageContaining("'security.token-audience' is missing");
         assertThatThrownBy(() -> load(provider + "security.token-audience = 'port'", Map.of()))
+                .hasMessageContaining("'security.token-issuer' is missing")
                 .hasMessageNotContaining("audience");
     }
 

@@ -1,7 +1,9 @@
 package dev.hawser.server.host.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.directory.Revocation;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -59,6 +61,8 @@ class JwtAuthenticatorTest {
     private final Path keyFile;
     private Path dataFolder;
     private Roles roles = Roles.NONE;
+    private Duration outage = Duration.ofHours(1);
+    private @Nullable String issuer = "port";
     private volatile @Nullable Secret secret = new Secret(1, 2);
     private JwtAuthenticator authenticator;
 
@@ -140,11 +144,80 @@ class JwtAuthenticatorTest {
         flawed.put("not yet valid", sign(claims().notBeforeTime(inSeconds(300)), key));
         flawed.put("another audience", sign(claims().audience("mail"), key));
         flawed.put("another issuer", sign(claims().issuer("elsewhere"), key));
+        flawed.put("no issuer", sign(claims().issuer(null), key));
+        flawed.put("no audience", sign(claims().audience(List.of()), key));
         flawed.put("nobody's", sign(claims().subject(null), key));
         flawed.put("no grants", sign(claims().claim("hawser", null), key));
         flawed.put("wrong grant", sign(claims().claim("hawser", List.of("own:*")), key));
 
         flawed.forEach((flaw, token) -> assertThat(check(token)).as(flaw).isEqualTo(Problem.Code.UNAUTHENTICATED));
+    }
+
+    @Test
+    void withoutAnIssuerInTheSettingsATokenMayNameNone() throws Exception {
+        issuer = null;
+        restartWith(keyFile.toUri());
+
+        assertThat(check(sign(claims().issuer(null), key))).isInstanceOf(Identity.class);
+        assertThat(check(sign(claims().issuer("another tenant"), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"preferred_username", "email", "upn", "username", "cognito:username"})
+    void aRevocationFindsABearerWhoseSubjectIsOpaque(String claim) throws Exception {
+        Identity ann = (Identity) check(sign(claims().subject("69bb0e14").claim(claim, "ann"), key));
+
+        assertThat(ann.name()).isEqualTo("69bb0e14");
+        assertThat(ann.credential().withdrawal(ofSubject("ann"))).isNotNull();
+        assertThat(ann.credential().withdrawal(ofSubject("69bb0e14"))).isNotNull();
+        assertThat(ann.credential().withdrawal(ofSubject("bob"))).isNull();
+    }
+
+    @Test
+    void claimsAreTakenAsKeycloakWritesThem() throws Exception {
+        List<Grant> reading = List.of(Grant.parse("read:*"));
+        roles = new Roles(List.of("resource_access.hawser.port.example.roles"), Map.of("staff", reading));
+        restartWith(keyFile.toUri());
+        var byClient = Map.of("hawser", Map.of(), "hawser.port.example", Map.of("roles", List.of("staff")));
+
+        assertThat(((Identity) check(sign(claims().claim("hawser", "read:*"), key))).grants())
+                .isEqualTo(reading);
+        assertThat(((Identity) check(sign(claims().claim("hawser", null).claim("resource_access", byClient), key)))
+                        .grants())
+                .isEqualTo(reading);
+    }
+
+    @Test
+    void sessionsEndOnceTheSourceOfKeysHasFailedForTooLong() throws Exception {
+        outage = Duration.ofSeconds(5);
+        restartWith(keyFile.toUri());
+        Identity crane = (Identity) check(sign(claims(), key));
+
+        Files.delete(keyFile);
+        while (authenticator.canAcceptAnyToken()) {
+            Thread.sleep(50);
+        }
+
+        assertThat(crane.credential().withdrawal(Revocations.NONE)).isEqualTo(TokenKeys.NO_KEYS);
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"60", "Fri, 31 Dec 2100 23:59:59 GMT", "soon"})
+    void aProviderThatLimitsItsRateIsLeftAlone(String retryAfter) throws Exception {
+        try (var provider = new StandInProvider(key.toPublicJWK())) {
+            var keys = new FetchedKeys(provider.address(), dataFolder, () -> false);
+            provider.limit(retryAfter);
+
+            assertThatThrownBy(keys::read).hasMessageContaining("429");
+            assertThatThrownBy(keys::read).hasMessageContaining("wait");
+            assertThat(provider.requestCount()).isEqualTo(1);
+        }
+    }
+
+    private static Revocations ofSubject(String name) {
+        return new Revocations(
+                List.of(new Revocation(Revocation.Kind.SUBJECT, name, Revocation.FOREVER, Revocation.FOREVER)));
     }
 
     @Test
@@ -388,7 +461,7 @@ class JwtAuthenticatorTest {
     private JwtAuthenticator authenticator(URI keys) {
         Path unused = Path.of("");
         return new JwtAuthenticator(
-                new SecurityConfig(unused, unused, unused, keys, "port", "hawser", roles), dataFolder, () -> secret);
+                new SecurityConfig(unused, unused, unused, keys, outage, issuer, "hawser", roles), dataFolder, () -> secret);
     }
 
     private static JWTClaimsSet.Builder claims() {

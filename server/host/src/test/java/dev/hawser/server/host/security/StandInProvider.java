@@ -15,13 +15,18 @@ final class StandInProvider implements AutoCloseable {
     private final HttpServer http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final Semaphore requests = new Semaphore(0);
     private volatile String published = "";
+    private volatile String retryAfter = "";
 
     StandInProvider(Object... keys) throws IOException {
         publish(keys);
         http.createContext("/", exchange -> {
             String set = published;
             requests.release();
-            if (!set.isEmpty()) {
+            if (!retryAfter.isEmpty()) {
+                exchange.getResponseHeaders().add("Retry-After", retryAfter);
+                exchange.sendResponseHeaders(429, -1);
+                exchange.close();
+            } else if (!set.isEmpty()) {
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write(set.getBytes(StandardCharsets.UTF_8));
                 exchange.close();
@@ -37,6 +42,14 @@ final class StandInProvider implements AutoCloseable {
     /** Takes keys that print as JSON. */
     void publish(Object... keys) {
         published = "{\"keys\":" + Arrays.toString(keys) + "}";
+    }
+
+    void limit(String retryAfter) {
+        this.retryAfter = retryAfter;
+    }
+
+    int requestCount() {
+        return requests.availablePermits();
     }
 
     void fallSilent() {
