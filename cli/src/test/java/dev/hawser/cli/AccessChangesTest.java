@@ -4,8 +4,6 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.launch.ClusterPlan;
@@ -26,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tokens, signing keys and certificates change while a server runs. */
 @Timeout(120)
@@ -177,10 +177,7 @@ class AccessChangesTest {
     }
 
     private Hawser connect(String token) {
-        return Hawser.builder(addresses)
-                .trust(authority)
-                .token(() -> token)
-                .connect();
+        return Hawser.builder(addresses).trust(authority).token(() -> token).connect();
     }
 
     private Ran operator(Object... arguments) {

@@ -1,12 +1,12 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.Revocations;
 import java.time.Duration;

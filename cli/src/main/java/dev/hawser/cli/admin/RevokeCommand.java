@@ -1,15 +1,14 @@
 package dev.hawser.cli.admin;
 
-import java.util.stream.Collectors;
-import dev.hawser.server.host.security.TokenClaims;
-import dev.hawser.server.admin.RevokeOrder;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocation.Kind;
 import dev.hawser.server.host.security.CheckedToken;
+import dev.hawser.server.host.security.TokenClaims;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
@@ -17,6 +16,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -26,8 +26,9 @@ import picocli.CommandLine.Option;
 @Command(
         name = "revoke",
         header = "End the sessions of a subject or of a token, and refuse them from now on.",
-        description = "The sessions end within two seconds, and the cluster keeps the order through restarts. The command exits"
- + " with 3 if it has recorded a --subject or --token-id that no session had, as that may be misspelt.")
+        description =
+                "The sessions end within two seconds, and the cluster keeps the order through restarts. The command exits"
+                        + " with 3 if it has recorded a --subject or --token-id that no session had, as that may be misspelt.")
 public final class RevokeCommand extends PrintingCommand {
     private static final int MATCHED_NO_SESSION = 3;
 
@@ -48,7 +49,10 @@ public final class RevokeCommand extends PrintingCommand {
     private @Nullable String issuedBefore;
 
     static final class Target {
-        @Option(names = "--subject", paramLabel = "NAME", description = "All tokens with this 'sub', user name or email address, future ones too.")
+        @Option(
+                names = "--subject",
+                paramLabel = "NAME",
+                description = "All tokens with this 'sub', user name or email address, future ones too.")
         @Nullable
         String subject;
 
@@ -96,14 +100,16 @@ public final class RevokeCommand extends PrintingCommand {
         }
         out().println("Revoked: " + describe(revocation) + ".");
         if (sessions == null) {
-            out().println("Until all servers are upgraded, they count no sessions, and find a subject only by its 'sub'.");
+            out().println(
+                            "Until all servers are upgraded, they count no sessions, and find a subject only by its 'sub'.");
         } else {
             out().printf(
                             "Sessions ended: %,d%s.%n",
                             sessions,
                             done.identities().stream()
                                     .map(identity -> "'" + Cells.of(identity) + "'")
-                                    .collect(Collectors.joining(", ", sessions == 0 ? "" : ", with identities such as ", "")));
+                                    .collect(Collectors.joining(
+                                            ", ", sessions == 0 ? "" : ", with identities such as ", "")));
         }
         if (target.subject != null && issuedBefore == null) {
             out().println("To let its new tokens in, repeat this with --issued-before now.");
@@ -153,7 +159,8 @@ public final class RevokeCommand extends PrintingCommand {
         if (revocation.namesAll()) {
             return revocation.issuedThrough() == NEVER
                     ? "no token for its age"
-                    : "all tokens but one operator's, if issued until " + Instant.ofEpochSecond(revocation.issuedThrough());
+                    : "all tokens but one operator's, if issued until "
+                            + Instant.ofEpochSecond(revocation.issuedThrough());
         }
         return "%s '%s'%s"
                 .formatted(

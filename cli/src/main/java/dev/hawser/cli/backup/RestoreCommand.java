@@ -1,19 +1,19 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Revocation;
-import java.time.Instant;
-import java.util.Optional;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
+import dev.hawser.server.directory.Revocation;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,7 +71,8 @@ public final class RestoreCommand extends PrintingCommand {
 
     @Option(
             names = "--keep-tokens",
-            description = "Go on taking tokens that were issued before the restore, though some may have been revoked after the backup.")
+            description =
+                    "Go on taking tokens that were issued before the restore, though some may have been revoked after the backup.")
     private boolean keepsTokens;
 
     @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")

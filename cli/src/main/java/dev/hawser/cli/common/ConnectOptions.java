@@ -1,19 +1,19 @@
 package dev.hawser.cli.common;
 
-import dev.hawser.server.host.security.CheckedToken;
-import dev.hawser.server.directory.Revocation;
 import com.nimbusds.jwt.SignedJWT;
-import java.text.ParseException;
-import java.util.Optional;
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
 import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.launch.ClusterFolder;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.host.config.ServerConfig;
+import dev.hawser.server.host.security.CheckedToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.text.ParseException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -90,7 +90,8 @@ public final class ConnectOptions {
             try {
                 return Revocation.ofAllBut(CheckedToken.fingerprintOf(SignedJWT.parse(own)), issuedThrough);
             } catch (ParseException malformed) {
-                throw new IllegalArgumentException("Your token file holds no token: " + malformed.getMessage(), malformed);
+                throw new IllegalArgumentException(
+                        "Your token file holds no token: " + malformed.getMessage(), malformed);
             }
         });
     }

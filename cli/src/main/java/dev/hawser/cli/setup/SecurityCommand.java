@@ -37,12 +37,16 @@ public final class SecurityCommand {
         @Option(
                 names = "--audience",
                 paramLabel = "TEXT",
-                description = "The 'token-audience' of a cluster that exists, for which this makes a new key. Otherwise one is drawn.")
+                description =
+                        "The 'token-audience' of a cluster that exists, for which this makes a new key. Otherwise one is drawn.")
         private @Nullable String audience;
 
         @Override
         public Integer call() {
-            var security = TrialSecurity.create(folder, Objects.requireNonNullElse(hosts, List.of()), Objects.requireNonNullElseGet(audience, TrialSecurity::drawAudience));
+            var security = TrialSecurity.create(
+                    folder,
+                    Objects.requireNonNullElse(hosts, List.of()),
+                    Objects.requireNonNullElseGet(audience, TrialSecurity::drawAudience));
             out().printf("Give each server these files, and add to its configuration:%n%n[security]%n");
             security.serverSettings()
                     .forEach((key, file) -> out().printf("%s = '%s'%n", key.substring(key.indexOf('.') + 1), file));

@@ -67,7 +67,8 @@ final class SavedDataCheck {
             List<Transfer.Yard> yards = Transfer.found(planner);
             resolve(planner, operator, expected.calls());
             resolve(
-                    planner, operator,
+                    planner,
+                    operator,
                     expected.fenced().stream()
                             .map(id -> new Call(id, Told.NOTHING_WRITTEN, 0))
                             .toList());
@@ -157,7 +158,8 @@ final class SavedDataCheck {
 
     private void resolve(Hawser planner, Hawser operator, List<Call> calls) {
         List<CompletableFuture<Resolution>> answers = calls.stream()
-                .map(call -> (hasShortOwner(call.id()) ? operator : planner).resolveAsync(TransactionId.parse(call.id())))
+                .map(call ->
+                        (hasShortOwner(call.id()) ? operator : planner).resolveAsync(TransactionId.parse(call.id())))
                 .toList();
         for (int i = 0; i < calls.size(); i++) {
             Call call = calls.get(i);

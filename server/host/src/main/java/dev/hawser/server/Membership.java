@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;

@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.directory.Revocation;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -19,6 +18,7 @@ import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.PastForces;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
@@ -552,7 +552,7 @@ public final class Server {
                                 steps,
                                 history == null ? HistoryReport.NONE : history.report(),
                                 held,
- gatewayReport.orElse(null)));
+                                gatewayReport.orElse(null)));
     }
 
     private void fallSilent() {

@@ -69,8 +69,8 @@ final class ServerCatalog implements Catalog {
             Admin admin,
             Deletions deletions,
             Heartbeats heartbeats,
- HeldRevocations revocations) {
- this.revocations = revocations;
+            HeldRevocations revocations) {
+        this.revocations = revocations;
         this.forkedGroups = heartbeats.forkedGroups();
         this.arrears = heartbeats.arrears();
         this.deletions = deletions;

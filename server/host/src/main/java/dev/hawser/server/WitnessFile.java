@@ -7,12 +7,10 @@ import dev.hawser.replication.world.Disk;
 import dev.hawser.server.SeenCommits.Seen;
 import dev.hawser.server.peers.ToServer.Flushed;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,8 +1,5 @@
 package dev.hawser.launch;
 
-import dev.hawser.kernel.bytes.SavedText;
-import java.io.UncheckedIOException;
-import java.security.SecureRandom;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
@@ -13,13 +10,16 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.security.TokenClaims;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;

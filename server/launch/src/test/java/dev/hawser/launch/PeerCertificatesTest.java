@@ -193,7 +193,9 @@ class PeerCertificatesTest {
                         folder.resolve("authority.pem").toString(),
                         "security.jwks-url",
                         "https://unused",
-                        "security.token-issuer", "port", "security.token-audience",
+                        "security.token-issuer",
+                        "port",
+                        "security.token-audience",
                         "port"));
     }
 

@@ -1,7 +1,5 @@
 package dev.hawser.server.admin;
 
-import dev.hawser.server.directory.HeldRevocation;
-import java.util.function.Predicate;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -10,13 +8,13 @@ import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
+import dev.hawser.server.directory.HeldRevocation;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
-import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.ServerEntry.Standing;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.placement.Control;
@@ -28,6 +26,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Carries out operators' commands. docs/operations.md lists them. */
 public final class Admin {
@@ -56,7 +55,8 @@ public final class Admin {
         Answer<Object> inJson = answer.after(result -> slowLoop.execute(() -> answer.accept(Json.write(result))));
         slowLoop.execute(() -> refusing(answer, () -> {
             Refusal.unless(arguments.length() <= MAX_ARGUMENT_CHARS, "the arguments are too long");
-            Runnable task = parse(command, arguments.isBlank() ? "{}" : arguments, false, new Call(confirmation, inJson));
+            Runnable task =
+                    parse(command, arguments.isBlank() ? "{}" : arguments, false, new Call(confirmation, inJson));
             control.loop().execute(() -> refusing(answer, task));
         }));
     }
@@ -122,7 +122,8 @@ public final class Admin {
                         call.confirmation,
                         call.answer.after(directory -> new Reach(
                                         control, survey, directory.version(), group -> obeys.test(directory, group))
-                                .await(call.answer.after(replies -> call.answer.accept(new Order.Done(result, directory.version()))))));
+                                .await(call.answer.after(
+                                        replies -> call.answer.accept(new Order.Done(result, directory.version()))))));
     }
 
     private void dispatch(String command, Order order, Call call) {

@@ -43,8 +43,7 @@ record Reach(Control control, Survey survey, long version, Predicate<GroupReport
                             gateways.isEmpty() && group.leadersReport().stream().allMatch(obeys))) {
                 answer.accept(replies);
             } else if (control.loop().nowMicros() < deadlineMicros) {
-                control.loop()
-                        .schedule(control.paths().silence().tickMicros(), () -> look(deadlineMicros, answer));
+                control.loop().schedule(control.paths().silence().tickMicros(), () -> look(deadlineMicros, answer));
             } else {
                 answer.fail(new Problem(
                         Problem.Code.UNAVAILABLE,

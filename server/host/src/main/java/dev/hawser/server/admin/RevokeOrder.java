@@ -1,8 +1,8 @@
 package dev.hawser.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.hawser.server.directory.Revocation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The arguments of the command {@code revoke}: those of a {@link Revocation}, and one more.
@@ -25,5 +25,6 @@ public record RevokeOrder(Revocation.Kind kind, String value, long issuedThrough
      * @param sessions how many the revocation has ended, or null if some server is of a release that does not count them
      * @param identities those of a few of them
      */
-    public record Done(String message, long directoryVersion, @Nullable Integer sessions, List<String> identities) {}
+    public record Done(
+            String message, long directoryVersion, @Nullable Integer sessions, List<String> identities) {}
 }

@@ -1,6 +1,5 @@
 package dev.hawser.server.admin;
 
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -24,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the command {@code revoke}, and finds out what it has done. It runs on the control loop.
@@ -69,7 +69,8 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
                         commandFor(revocation, control.loop()),
                         new Confirmation(
                                 confirmation.ticket(),
-                                ticket -> unlessEnded.accept(() -> confirmation.ask().accept(ticket))),
+                                ticket -> unlessEnded.accept(
+                                        () -> confirmation.ask().accept(ticket))),
                         Answer.of(
                                 directory -> unlessEnded.accept(() -> awaitReach(revocation, directory, answer)),
                                 problem -> giveUp.run()));
@@ -113,7 +114,10 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
         new Reach(control, survey, directory.version(), group -> true).await(answer.after(replies -> {
             EndedSessions.Count ended = endedBy(revocation, replies);
             answer.accept(new RevokeOrder.Done(
-                    "revoked", directory.version(), isKnownToAll(directory) ? ended.sessions() : null, ended.identities()));
+                    "revoked",
+                    directory.version(),
+                    isKnownToAll(directory) ? ended.sessions() : null,
+                    ended.identities()));
         }));
     }
 

@@ -1,13 +1,13 @@
 package dev.hawser.server.admin;
 
 import dev.hawser.server.directory.Revocation;
-import java.util.Objects;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.store.history.HistoryReport;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.kernel.wire.Versions;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
-import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Releases;
 import dev.hawser.simulation.world.SimulatedDisk;
@@ -133,7 +131,8 @@ class DataFolderTest {
         site.runFor(5);
 
         assertThat(site.settle().problems()).isEmpty();
-        assertThat(site.savedDirectory(1).releases()).isEqualTo(new Releases(Versions.CLUSTER.newest(), List.of(), end));
+        assertThat(site.savedDirectory(1).releases())
+                .isEqualTo(new Releases(Versions.CLUSTER.newest(), List.of(), end));
     }
 
     private static Map<String, ByteBuffer> contentsOf(Disk folder) throws IOException {

@@ -2,7 +2,6 @@ package dev.hawser.simulation.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Releases;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -21,6 +20,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Releases;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.gateway.access.Authenticator;

@@ -2,16 +2,15 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.server.gateway.access.Credential;
-import dev.hawser.server.directory.Revocations;
-import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.directory.Revocation;
+import dev.hawser.server.directory.Revocations;
+import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -22,10 +21,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Everybody who calls one gateway is Ann, and she is revoked while that gateway does not hear of it. */
 class RevocationsTest {
@@ -40,12 +39,8 @@ class RevocationsTest {
     private static final Revocation LETTING_BACK_IN =
             new Revocation(Revocation.Kind.SUBJECT, "ann", GIVEN_AT + 1, Revocation.FOREVER);
 
-    private static final Identity ANN = new Identity(
-            "ann",
-            0,
-            Identity.FOREVER,
-            Identity.UNRESTRICTED.grants(),
-            new Credential() {
+    private static final Identity ANN =
+            new Identity("ann", 0, Identity.FOREVER, Identity.UNRESTRICTED.grants(), new Credential() {
                 @Override
                 public @Nullable Problem withdrawal(Revocations revocations) {
                     return revokedBy(revocations).isEmpty() ? null : REVOKED;

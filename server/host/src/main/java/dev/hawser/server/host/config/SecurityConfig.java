@@ -1,11 +1,11 @@
 package dev.hawser.server.host.config;
 
-import java.time.Duration;
 import java.net.MalformedURLException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -73,7 +73,8 @@ public record SecurityConfig(
                 requiredFile(settings, KEY),
                 requiredFile(settings, AUTHORITY),
                 keyFile.or(() -> keyAddress).orElse(URI.create("")),
- Duration.ofSeconds(settings.number(KEYS_OUTAGE, MIN_OUTAGE_SECONDS, MAX_OUTAGE_SECONDS, DEFAULT_OUTAGE_SECONDS)),
+                Duration.ofSeconds(
+                        settings.number(KEYS_OUTAGE, MIN_OUTAGE_SECONDS, MAX_OUTAGE_SECONDS, DEFAULT_OUTAGE_SECONDS)),
                 settings.text(ISSUER).orElse(null),
                 settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE),
                 Roles.from(settings));

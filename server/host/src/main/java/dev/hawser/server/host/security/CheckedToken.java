@@ -1,19 +1,18 @@
 package dev.hawser.server.host.security;
 
-import java.util.function.Supplier;
-import dev.hawser.server.directory.Revocation;
-import java.util.ArrayList;
-import java.util.List;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocation.Kind;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.gateway.access.Credential;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.function.BooleanSupplier;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param issuedAt in seconds since 1970, and 0 if the token does not say
  */
 public record CheckedToken(
-        List<String> names, String id, String fingerprint, long issuedAt, Instant expiry, Supplier<@Nullable Problem> keyWithdrawal)
+        List<String> names,
+        String id,
+        String fingerprint,
+        long issuedAt,
+        Instant expiry,
+        Supplier<@Nullable Problem> keyWithdrawal)
         implements Credential {
     private static final Problem REVOKED = new Problem(Problem.Code.UNAUTHENTICATED, "the token has been revoked");
     private static final Problem TOO_OLD = new Problem(

@@ -1,15 +1,12 @@
 package dev.hawser.server.host.security;
 
-import java.util.concurrent.TimeUnit;
 import com.nimbusds.jose.util.BoundedInputStream;
-import java.nio.charset.StandardCharsets;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
-import com.nimbusds.jose.util.ResourceRetriever;
-import java.io.IOException;
 import java.net.URI;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,7 +81,8 @@ final class FetchedKeys implements TokenKeys.Source {
     private static Duration restAskedBy(HttpURLConnection connection) {
         long nowMillis = System.currentTimeMillis();
         long untilMillis = connection.getHeaderFieldDate("Retry-After", nowMillis + USUAL_REST.toMillis());
-        long seconds = connection.getHeaderFieldLong("Retry-After", TimeUnit.MILLISECONDS.toSeconds(untilMillis - nowMillis));
+        long seconds =
+                connection.getHeaderFieldLong("Retry-After", TimeUnit.MILLISECONDS.toSeconds(untilMillis - nowMillis));
         return Duration.ofSeconds(Math.max(0, Math.min(seconds, LONGEST_REST.toSeconds())));
     }
 

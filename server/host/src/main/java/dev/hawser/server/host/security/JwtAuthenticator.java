@@ -1,7 +1,5 @@
 package dev.hawser.server.host.security;
 
-import com.nimbusds.jwt.JWTClaimNames;
-import java.util.Objects;
 import com.nimbusds.jose.HeaderParameterNames;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObject;
@@ -14,6 +12,7 @@ import com.nimbusds.jose.proc.JOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
@@ -27,6 +26,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.security.Key;
 import java.text.ParseException;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -51,7 +51,8 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             new JOSEObjectType("application/at+jwt"),
             null);
 
-    private static final DefaultJWTClaimsVerifier<SecurityContext> TIMES = new DefaultJWTClaimsVerifier<>(null, Set.of("exp"));
+    private static final DefaultJWTClaimsVerifier<SecurityContext> TIMES =
+            new DefaultJWTClaimsVerifier<>(null, Set.of("exp"));
 
     private final TokenKeys keys;
     private final Roles roles;
@@ -145,7 +146,7 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
             }
             Key signer = signerOf(parsed);
             requireOwn(parsed.getJWTClaimsSet());
- TIMES.verify(parsed.getJWTClaimsSet(), null);
+            TIMES.verify(parsed.getJWTClaimsSet(), null);
             identity = TokenClaims.identity(parsed, () -> keys.withdrawalOf(signer), roles, secret);
         } catch (KeySourceException unreachable) {
             answer.reject(TokenKeys.NO_KEYS);

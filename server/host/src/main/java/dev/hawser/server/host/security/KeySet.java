@@ -1,7 +1,5 @@
 package dev.hawser.server.host.security;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWK;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +30,8 @@ record KeySet(String text, Set<Key> all, Function<JWSHeader, List<Key>> selector
     static final KeySet EMPTY = new KeySet("", Set.of(), header -> List.of());
 
     /** None uses a shared secret, with which every server could sign tokens. */
-    static final Set<JWSAlgorithm> ALGORITHMS = Stream.concat(JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
+    static final Set<JWSAlgorithm> ALGORITHMS = Stream.concat(
+                    JWSAlgorithm.Family.RSA.stream(), JWSAlgorithm.Family.EC.stream())
             .collect(Collectors.toUnmodifiableSet());
 
     private static final Logger LOG = LoggerFactory.getLogger(KeySet.class);

@@ -1,11 +1,9 @@
 package dev.hawser.server.host.security;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.wire.Problem;
-import java.util.function.Supplier;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
@@ -15,8 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a token's claims mean to Hawser. */
 public final class TokenClaims {
@@ -45,7 +44,8 @@ public final class TokenClaims {
         if (subject == null) {
             throw new IllegalArgumentException("it needs the claim 'sub'");
         }
-        List<String> own = claims.getClaim(GRANTS) instanceof String one ? List.of(one) : claims.getStringListClaim(GRANTS);
+        List<String> own =
+                claims.getClaim(GRANTS) instanceof String one ? List.of(one) : claims.getStringListClaim(GRANTS);
         List<Grant> ofRoles = roles.grantsOf(claims.getClaims());
         if (own == null && ofRoles.isEmpty()) {
             throw new IllegalArgumentException(

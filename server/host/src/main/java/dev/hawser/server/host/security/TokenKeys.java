@@ -1,10 +1,9 @@
 package dev.hawser.server.host.security;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.wire.Problem;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.KeySourceException;
 import dev.hawser.kernel.bytes.SavedText;
+import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.host.config.StartupException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +35,8 @@ final class TokenKeys implements AutoCloseable {
     /** How long a token waits for a fetch, and how old the keys may be before that is a problem. */
     private static final Duration PATIENCE = Duration.ofSeconds(4);
 
-    static final Problem NO_KEYS = new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens.");
+    static final Problem NO_KEYS =
+            new Problem(Problem.Code.TRY_ELSEWHERE, "This gateway cannot get the keys for tokens.");
 
     private static final Problem WITHDRAWN =
             new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
@@ -66,7 +67,7 @@ final class TokenKeys implements AutoCloseable {
 
     /** Takes an address or a file with a key set, or a file with one public key in PEM. */
     TokenKeys(URI location, Duration outage, Path dataFolder, BooleanSupplier maySave) {
- this.outage = outage;
+        this.outage = outage;
         this.location = location;
         isFile = "file".equals(location.getScheme());
         try {
@@ -154,7 +155,11 @@ final class TokenKeys implements AutoCloseable {
             failure = "";
         } catch (IOException failed) {
             if (failure.isEmpty()) {
-                LOG.warn("Cannot use {}, so its earlier keys count until {}: {}", location, readAt.plus(outage), failed.toString());
+                LOG.warn(
+                        "Cannot use {}, so its earlier keys count until {}: {}",
+                        location,
+                        readAt.plus(outage),
+                        failed.toString());
             }
             failure = failed.toString();
         }

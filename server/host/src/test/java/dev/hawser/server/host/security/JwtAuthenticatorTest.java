@@ -3,7 +3,6 @@ package dev.hawser.server.host.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.server.directory.Revocation;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -24,6 +23,7 @@ import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
@@ -461,7 +461,9 @@ class JwtAuthenticatorTest {
     private JwtAuthenticator authenticator(URI keys) {
         Path unused = Path.of("");
         return new JwtAuthenticator(
-                new SecurityConfig(unused, unused, unused, keys, outage, issuer, "hawser", roles), dataFolder, () -> secret);
+                new SecurityConfig(unused, unused, unused, keys, outage, issuer, "hawser", roles),
+                dataFolder,
+                () -> secret);
     }
 
     private static JWTClaimsSet.Builder claims() {
