@@ -303,7 +303,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
 | [Without a locale, `revoke --subject jörg` succeeds and revokes nobody](a-command-without-a-locale-garbles-names.md) | none | security | fixed |
-| [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | partly fixed |
+| [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | a limit |
 | [A page of another site can create consumers on an unsecured gateway](a-foreign-page-creates-consumers.md) | none | security | fixed |
 | [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
@@ -313,11 +313,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Resolving a forged id can move cluster time forward](a-resolve-fences-a-birth-in-the-future.md) | none | security | fixed |
 | [A restarted gateway serves a subject that was revoked while it was down](a-restarted-gateway-serves-a-revoked-token.md) | none | security | fixed |
 | [A restore forgets all revocations](a-restore-forgets-revocations.md) | K15 | security | fixed |
+| [A restore serves tokens that were revoked after the backup](a-restore-serves-tokens-revoked-after-the-backup.md) | issue 61 | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
+| [If the source of keys fails, a withdrawn key works for a day or more](a-withdrawn-key-works-for-a-day.md) | issue 61 | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
 | [A gateway without clients never reads the key set, and later accepts a withdrawn key](an-idle-gateway-misses-a-withdrawn-key.md) | none | security | fixed |
 | [After the time of day steps ahead, an open session goes on with an expired token](an-open-session-outlives-its-token-after-a-clock-step.md) | none | security | fixed |
+| [Another tenant's token is served](another-tenants-token-is-served.md) | issue 61 | security | fixed |
 | [Empty reopens freeze a gateway's thread](empty-reopens-freeze-a-gateway.md) | X14 | security | fixed |
 | [Half-sent messages make the large commits of others fail](half-sent-messages-fail-the-commits-of-others.md) | X16 K38 | security | fixed |
 | [Many denials of one id freeze a group](many-denials-of-one-id.md) | X6 S5 | security | fixed |
@@ -328,7 +331,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A megabyte of requests for turns freezes a leader](requests-for-turns-freeze-a-leader.md) | X13 K39 | security | fixed |
 | [A token without rights stalls every group with resolves](resolves-in-no-order-stall-every-group.md) | X5 | security | fixed |
 | [Just after a split, `revoke` reports success, and the far side serves on](revoke-believes-a-deposed-leader.md) | none | security | fixed |
-| [Two identities can share the short owner of ids from 0.3.0](two-identities-share-a-short-owner.md) | K37 | security | partly fixed |
+| [A token cannot be revoked while the directory is down, though it goes on committing](revoke-is-refused-while-the-token-commits.md) | issue 61 | security | fixed |
+| [`revoke --subject ann` reports success, and ann goes on writing](revoking-a-user-name-revokes-nobody.md) | issue 61 | security | fixed |
+| [Clusters that share a key take each other's tokens](trials-share-an-audience.md) | issue 61 | security | fixed |
+| [Two identities can share the short owner of ids from 0.3.0](two-identities-share-a-short-owner.md) | K37 | security | fixed |
 | [A burst of large fetches or finds crashes leaders](a-burst-of-lookups-crashes-the-leader.md) | none | crash | fixed |
 | [Connections that were closed to make room keep their half-sent messages for a while](a-closed-connection-keeps-half-a-message.md) | none | crash | fixed |
 | [One large commit crashes a gateway whose clients have opened ranges](a-commit-to-open-ranges-crashes-the-gateway.md) | none | crash | fixed |
@@ -566,6 +572,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
+| [Each gateway fetches the key set every second, even when told to wait](key-polling-ignores-a-rate-limit.md) | issue 61 | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
 | [`locate` of an existing share failed while the directory was down](locate-needs-the-directory.md) | a tester | broken promise | fixed |
@@ -586,6 +593,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Outcomes expire while half of the stores are away](outcomes-expire-while-half-of-the-stores-are-away.md) | a tester | broken promise | fixed |
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
+| [Python 3.13 refuses the authority that the manual makes](python-refuses-the-documented-authority.md) | issue 61 | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [`recover install` refuses a disk that has room](recover-install-refuses-a-disk-that-has-room.md) | recover-install-refuses-a-disk-that-has-room | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
