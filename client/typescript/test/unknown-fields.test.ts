@@ -132,6 +132,21 @@ test('a spread commits though the unknown field is met only after its record was
   expect(any.values(hawser.snapshot())).toEqual([heavy, explosive(heavy)]);
 });
 
+test('so does one of a record that came before it in the same scan or list', () => {
+  const scanned = storing({ a: light, b: explosive(light) });
+  const boxes = scanned.any.withShape(CARGO);
+  const [box] = boxes.values(scanned.local.snapshot);
+  scanned.local.run((tx) => boxes.put(tx, 'a', { ...box!, kg: 2 }));
+
+  restart();
+  const listed = storing({ a: [light, explosive(light)] });
+  const loads = listed.any.withShape([CARGO]);
+  const parcels = loads.require(listed.local.snapshot, 'a').map((parcel) => ({ ...parcel, kg: 2 }));
+  listed.local.run((tx) => loads.put(tx, 'a', parcels));
+
+  expect([scanned.stored().a, listed.stored().a]).toEqual([heavy, [heavy, explosive(heavy)]]);
+});
+
 /** The box `a` has an unknown field, as have the first job and the list's element `a`. */
 function start() {
   const { local, any, stored } = storing({ a: explosive(light), b: heavy });
@@ -336,19 +351,19 @@ describe('a record that was built', () => {
     expect(run((tx) => boxes.put(tx, 'c', { ...empty, kg: boxes.require(tx, 'a').kg }))).toThrow(BUILT);
   });
 
-  test('is stored by asNew and overwrite, with all that is inside it', () => {
+  test('is stored by overwrite, and by asNew, which covers no record inside it', () => {
     const { local, run, boxes, any, stored } = start();
     const loads = any.withShape({ parcels: [CARGO] });
     boxes.get(local.snapshot, 'a');
 
     local.run((tx) => {
       boxes.put(tx, 'b', asNew(light));
-      loads.put(tx, 'c', asNew({ parcels: [light] }));
+      loads.put(tx, 'c', { parcels: [asNew(light)] });
       loads.overwrite(tx, 'd', { parcels: [light] });
     });
 
     expect(stored()).toEqual({ a: explosive(light), b: light, c: { parcels: [light] }, d: { parcels: [light] } });
-    expect(run((tx) => loads.put(tx, 'e', { parcels: [asNew(light), light] }))).toThrow(BUILT);
+    expect(run((tx) => loads.put(tx, 'e', asNew({ parcels: [asNew(light), light] })))).toThrow(BUILT);
     expect(() => asNew([light])).toThrow(TypeError);
   });
 

@@ -1,6 +1,7 @@
 import { expect, test } from 'vitest';
 import {
   AbortedError,
+  asNew,
   Decimal,
   type Hawser,
   Instant,
@@ -67,6 +68,11 @@ const ACTIONS = {
     http: (key, value) => ({ op: 'overwrite', key, value }),
   },
   delete: { make: ({ tx, map }, key) => map.delete(tx, key), http: (key) => ({ op: 'delete', key }) },
+  putNew: { make: ({ tx, map, box }, key) => map.put(tx, key, asNew({ ...box, lid: asNew(box.lid) })) },
+  discard: { make: ({ tx, map }, key) => map.discard(tx, key) },
+  copy: { make: ({ tx, map }, key) => [map.get(tx, key)].map((found) => found && map.put(tx, 'copy', { ...found })) },
+  discardJob: { make: ({ tx, queue }) => queue.discard(tx) },
+  discardFromList: { make: ({ tx, list }, key) => list.discard(tx, key) },
   setLid: { make: ({ tx, map, box }, key) => map.update(tx, key, { set: { lid: box.lid } }) },
   addKg: { make: ({ tx, map }, key) => map.update(tx, key, { add: { kg: 1 } }) },
   move: { make: ({ tx, map }, key) => map.moveTo(tx, key, map, 'absent') },
@@ -108,8 +114,9 @@ const GROUPS = [
   [
     ...each(['put', 'setLid'], ['newer', 'older', 'absent']),
     ...each(['delete', 'addKg', 'appendToList', 'replaceInList', 'removeFromList'], ['newer', 'absent']),
-    ...each(['overwrite', 'move'], ['newer']),
-    ...each(['enqueue', 'poll'], ['']),
+    ...each(['overwrite', 'move', 'discard', 'copy', 'discardFromList'], ['newer']),
+    ...each(['putNew'], ['newer', 'older']),
+    ...each(['enqueue', 'poll', 'discardJob'], ['']),
   ],
   each(['addToSet', 'deleteFromSet'], ['newer', 'absent']),
   each(['addToCounter', 'setCounter'], ['']),
@@ -210,24 +217,25 @@ test.for(ROWS)(
     const resultsBy = (label: string, path: Path) =>
       resultsOf(owner, `${program}/${first.join('')}/${label}`, path, program, cases);
 
+    // What one case meets would change the others, so the older program has met the new fields before all.
     OUTDATED.add(layoutOf(SHAPE).signature).add(layoutOf(SHAPE.lid).signature);
     const [http, ...inThisClient] = await Promise.all([
       resultsBy('http', overHttp),
       ...REACHES.map((reach) => resultsBy(reach, inTypeScript(writer, reach))),
     ]);
     const expected = inThisClient[0]!;
-    // Java refuses a write at once, and TypeScript only when the body returns, which the second write may prevent.
-    const isFirstRefused = expected[0]!.ending === 'refused';
-    const ofJava = expected.map((one) =>
-      isFirstRefused && one.ending === 'aborted' ? { ...one, ending: 'refused' } : one,
-    );
+    // Nothing is written if an older program's one write is refused and its other aborts. The clients differ in which they notice first.
+    const mayAbort = ([action]: Write) => /^(addKg|setLid|move|appendToList|replaceInList)$/.test(action);
+    const hasTwoCauses = ({ writes }: Case) => program === 'older' && writes.length > 1 && writes.some(mayAbort);
+    const whateverTheCause = (results: typeof expected) =>
+      results.map((one, i) =>
+        one.ending === 'aborted' && hasTwoCauses(cases[i]!) ? { ...one, ending: 'refused' } : one,
+      );
 
     for (const [i, reach] of REACHES.entries()) {
       expect.soft(inThisClient[i], `TypeScript, ${reach}`).toEqual(expected);
-      const isShared = (_: unknown, i: number) => program === 'newer' || expected[i]!.ending === 'committed';
-      expect
-        .soft((await resultsBy(`java-${reach}`, inJava(reach))).filter(isShared), `Java, ${reach}`)
-        .toEqual(ofJava.filter(isShared));
+      const ofJava = await resultsBy(`java-${reach}`, inJava(reach));
+      expect.soft(whateverTheCause(ofJava), `Java, ${reach}`).toEqual(whateverTheCause(expected));
     }
     // HTTP knows no types, so it guards only the fields that a put replaces. It refuses that before a leader finds a list's key absent.
     const drops = (i: number) =>

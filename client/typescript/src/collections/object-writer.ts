@@ -137,8 +137,7 @@ export class ObjectWriter {
     const [{ tx, site }, records] = [this, [] as WrittenRecord[]];
     const encoded = encodeValue(value, topOf(site.layout), {
       formsAt: (at) => tx.edits.formsAt(site, at, how === 'overwrite'),
-      onRecord: (record, at, fields, isNew) =>
-        records.push(judgeRecord(site, record, at, fields, isNew || how === 'overwrite')),
+      onRecord: (record, at, fields) => records.push(judgeRecord(site, record, at, fields, how === 'overwrite')),
     });
     if (records.some(({ at }) => !at.layout)) throw missingShape(site, this.#examples([encoded]));
     return [encoded, records];

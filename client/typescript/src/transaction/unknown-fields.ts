@@ -2,7 +2,7 @@ import { type Fields, readFields } from '../kernel/fields.js';
 import { bytesOfKey, type Key, sameBytes, textOfKey } from '../kernel/keys.js';
 import { entryOf } from '../kernel/maps.js';
 import { knownFieldsOf } from '../values/known-fields.js';
-import { markOf, meetRecord, type Origin, OUTDATED, type PlainRecord, placeOf } from '../values/marks.js';
+import { isNew, markOf, meetRecord, type Origin, OUTDATED, type PlainRecord, placeOf } from '../values/marks.js';
 import { valueIn } from '../values/objects.js';
 import { describeShape, walk } from '../values/parts.js';
 import { type Layout, missingPrimitive } from '../values/shape.js';
@@ -126,7 +126,7 @@ export function judgeRecord(
   record: PlainRecord,
   at: Position,
   fields: Fields,
-  isNew: boolean,
+  isOverwriting: boolean,
 ): WrittenRecord {
   const [mark, { layout }] = [markOf(record), at];
   const carried = mark?.origin ? [...readFields(bytesOfKey(mark.origin.unknown))] : [];
@@ -139,7 +139,7 @@ export function judgeRecord(
     if (missing) throw refusalAt(site, missing);
   }
   const wasRead = mark !== undefined && isWhole && (mark.signature ?? layout?.signature) === layout?.signature;
-  return { at, origin: isWhole ? mark?.origin : undefined, isBuilt: !wasRead && !isNew };
+  return { at, origin: isWhole ? mark?.origin : undefined, isBuilt: !wasRead && !isOverwriting && !isNew(record) };
 }
 
 export function requireInShape(site: Site, at: Position, name: Key): void {

@@ -73,8 +73,8 @@ export function markingAll<T>(read: () => T): T {
 }
 
 /**
- * Returns a copy of a record that says: this is a new thing, and so is all that was built inside it. It is no copy of a stored record,
- * so it can be stored even after the process has met fields that its shape lacks.
+ * Declares that a record which you have built is a copy of no stored one, and returns it as a new object. That can be stored even after
+ * the process has met fields that its shape lacks. This does not cover the records inside it.
  */
 export function asNew<T extends object>(record: T): T {
   const prototype = Object.getPrototypeOf(record) as object | null;

@@ -13,7 +13,7 @@ import {
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { toSafeNumber } from './collection-keys.js';
-import { isNew, marked, markOf, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
+import { marked, markOf, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
 import {
   ANY,
   type Layout,
@@ -117,8 +117,8 @@ export function isStoredForm(stored: Uint8Array, layout: Layout | undefined): bo
 export interface EncodingContext {
   /** Returns the stored forms that the transaction has met in fields like this one. */
   formsAt(at: Position): Iterable<Key>;
-  /** Is given each record, after those inside it, and may change its fields. It is told whether that is new, by `asNew`. */
-  onRecord(record: PlainRecord, at: Position, fields: Fields, isNew: boolean): void;
+  /** Is given each record, after those inside it, and may change its fields. */
+  onRecord(record: PlainRecord, at: Position, fields: Fields): void;
 }
 
 /** Encodes a value by the rules of docs/object-format.md. */
@@ -132,7 +132,6 @@ export const encodeContent = (value: unknown): Uint8Array =>
 class Encoder {
   /** The values that are being encoded, from the outermost. */
   readonly #open: unknown[] = [];
-  #isInNewRecord = false;
 
   constructor(
     private readonly context: EncodingContext | undefined,
@@ -188,15 +187,12 @@ class Encoder {
       (this.keepsForms && markOf(record)?.forms) || NO_FORMS,
       new Map(),
     ];
-    const wasInNewRecord = this.#isInNewRecord;
-    this.#isInNewRecord ||= isNew(record);
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
       if (!isNull(value) || (value === null && this.#formsAt(field, forms).includes(STORED_NULL)))
         fields.set(field.name, this.encode(value, field, forms));
     }
-    this.context?.onRecord(record, at, fields, this.#isInNewRecord);
-    this.#isInNewRecord = wasInNewRecord;
+    this.context?.onRecord(record, at, fields);
     return writeFields(fields);
   }
 

@@ -6,6 +6,7 @@ import dev.hawser.Hawser;
 import dev.hawser.KeyOccupiedException;
 import dev.hawser.MappingException;
 import dev.hawser.Range;
+import dev.hawser.Records;
 import dev.hawser.Share;
 import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
@@ -17,6 +18,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The Java half of {@code write-table.test.ts}, which has the cases. */
@@ -36,7 +39,7 @@ final class WritePlayer {
             @Nullable String owner) {}
 
     /** A program, by the box and the lid that it builds. */
-    private record Program<B>(Class<B> type, B box, Object lid) {}
+    private record Program<B>(Class<B> type, B box, Object lid, Supplier<B> newBox) {}
 
     private static final Older OLDER =
             new Older("built", 3, new BigDecimal("3.50"), Instant.ofEpochSecond(3), new OlderLid("red"));
@@ -56,14 +59,17 @@ final class WritePlayer {
         Range[] ranges =
                 cases.findValuesAsText("collection").stream().map(Range::of).toArray(Range[]::new);
         Program<?> writer = program.equals("older")
-                ? new Program<>(Older.class, OLDER, OLDER.lid())
-                : new Program<>(Newer.class, NEWER, NEWER.lid());
+                ? new Program<>(Older.class, OLDER, OLDER.lid(), WritePlayer::newOlder)
+                : new Program<>(Newer.class, NEWER, NEWER.lid(), () -> NEWER);
         List<String> endings = new ArrayList<>();
         try (Share share = switch (reach) {
             case "open" -> hawser.open(shareName);
             case "ranges" -> hawser.open(shareName, ranges[0], ranges);
             default -> hawser.remote(shareName);
         }) {
+            // What one case meets would change the others, so the older program meets the new fields before all.
+            var first = share.map(cases.path(0).path("collection").asText(), writer.type());
+            hawser.run(tx -> first.require(tx, "newer"));
             for (JsonNode one : cases) {
                 try {
                     String name = one.path("collection").asText();
@@ -79,6 +85,11 @@ final class WritePlayer {
         return String.join(" ", endings);
     }
 
+    /** Only this instance counts as new, so it is another than the one that the other writes store. */
+    private static Older newOlder() {
+        return Records.asNew(new Older("built", 3, OLDER.fee(), OLDER.eta(), Records.asNew(new OlderLid("red"))));
+    }
+
     private static <B> void write(Transaction tx, Share share, String name, Program<B> program, JsonNode write) {
         SharedMap<String, B> map = share.map(name, program.type());
         SharedList<B> list = share.list(name, program.type());
@@ -87,6 +98,11 @@ final class WritePlayer {
             case "put" -> map.put(tx, key, program.box());
             case "overwrite" -> map.overwrite(tx, key, program.box());
             case "delete" -> map.delete(tx, key);
+            case "putNew" -> map.put(tx, key, program.newBox().get());
+            case "discard" -> map.discard(tx, key);
+            case "copy" -> Optional.ofNullable(map.get(tx, key)).ifPresent(found -> map.put(tx, "copy", found));
+            case "discardJob" -> share.queue(name, program.type()).discard(tx);
+            case "discardFromList" -> list.discard(tx, key);
             case "setLid" -> map.update(tx, key, Update.set("lid", program.lid()));
             case "addKg" -> map.update(tx, key, Update.add("kg", 1));
             case "move" -> map.moveTo(tx, key, map, "absent");
