@@ -1,6 +1,6 @@
 # A time given to `seekAfter` is not checked against a rollback
 
-Reports: K18. Harm: wrong answer. State: partly fixed.
+Reports: K18. Harm: wrong answer. State: fixed.
 
 **Found by** a reading of the documents.
 
@@ -8,11 +8,11 @@ Reports: K18. Harm: wrong answer. State: partly fixed.
 
 **Cause.** Such a cluster uses its lost times again, and that position named no commit.
 
-**Fix.** The position after `seekAfter` now names the last commit before it, like a batch's. The client gets that name by asking for a page of no bytes.
+**First fix.** The position after `seekAfter` now names the last commit before it, like a batch's. The client gets that name by asking for a page of no bytes.
 
 **Cost.** In Java, `position()` right after `seekAfter` waits for the cluster. In TypeScript, `seekAfter` returns a promise.
 
-**What stays.** A number that a new process brings is the same in both histories, and after a rollback with no witness the cluster has no trace of the first. To tell them apart, no start of a cluster could reuse a time, which takes a clock that is never wrong, or leaps so wide that 53 bits would soon run out.
+**What that left.** A number that a new process brings is the same in both histories, and after a rollback with no witness the cluster has no trace of the first. To tell them apart, no start of a cluster could reuse a time, which takes a clock that is never wrong, or leaps so wide that 53 bits would soon run out.
 
 A gateway of 0.4.0 cannot name the commit, so until an upgrade has ended, the position after `seekAfter` is as bare as it was in that release, up to the first batch. An error there would stop working programs in a rolling upgrade.
 
@@ -23,6 +23,6 @@ A gateway of 0.4.0 cannot name the commit, so until an upgrade has ended, the po
 - It could take only the times that this connection's snapshots have told. That takes unbounded memory, or else refuses a right program whose copy is slow.
 - It could take the snapshot in place of its time. That closes the bug, since no stored number can then be given. But `seekAfter` a snapshot's time is a promise, and every program that follows the manual would have to change, though none of those has the bug.
 
-**For users.** A stored cluster time that is given to `seekAfter` after a rollback of all volumes can skip commits, so store the feed's position.
+**Fix.** The last of those, in 0.6.0. A snapshot cannot be stored, and its connection is a witness of all that it holds. So `seekAfter` refuses a snapshot of another connection, and in plain JavaScript a number. In Java we first compared the connections' loops, which connections share. Each snapshot now has its connection's token.
 
-**Test.** `WholeHistoryTest.thePositionAfterASeekToATimeIsRefusedAfterARollback`, and the expected failure `aBareTimeIsRefusedAfterARollback`.
+**Test.** `WholeHistoryTest.thePositionAfterASeekToASnapshotIsRefusedAfterARollback` and `aSnapshotFromBeforeARollbackIsRefusedAfterIt`, and `feed.test.ts`.

@@ -96,6 +96,26 @@ export class NoSuchShareError extends HawserError {
   override name = 'NoSuchShareError';
 }
 
+/** The consumer was never created, or it was removed, or a restore or a recovery has lost it. */
+export class NoSuchConsumerError extends HawserError {
+  override name = 'NoSuchConsumerError';
+
+  constructor(consumer: string, pattern: string) {
+    super(
+      `There is no consumer '${consumer}'. If it is new, create it once, with createFeed or: hawser consumers --create ${consumer} ` +
+        `'${pattern}'. If it has read before, it was removed or lost with its position, and a new one may miss commits.`,
+    );
+  }
+}
+
+export class ConsumerExistsError extends HawserError {
+  override name = 'ConsumerExistsError';
+
+  constructor(consumer: string) {
+    super(`The consumer '${consumer}' exists already. Open its feed, or remove it first.`);
+  }
+}
+
 export class ShareNotOpenError extends HawserError {
   override name = 'ShareNotOpenError';
 

@@ -1,6 +1,7 @@
 import type { Requests } from './connection/requests.js';
 import { NotRetainedError } from './errors.js';
 import { type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
+import { Snapshot } from './view/snapshot.js';
 import { type ConsumerEntry, covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
 import { hex } from './wire/id.js';
 import type { Incoming } from './wire/to-process.js';
@@ -13,7 +14,7 @@ const [LEAST_PAGE_BYTES, MOST_PAGE_BYTES, QUICK_MS] = [16 << 10, 1 << 20, 400];
 const POSITION = /^([0-9a-f]{16})-((?:[0-7][0-9a-f]{15}){2}[0-9a-f]{16}[0-7][0-9a-f]{15})$/;
 
 export interface FeedOptions {
-  /** Where the consumer begins if it does not exist yet. The default is the oldest commit from which the history is whole. */
+  /** Where the new consumer begins. The default is the oldest commit from which the history is whole. */
   readonly start?: 'oldest' | 'now';
 }
 
@@ -56,6 +57,7 @@ export const consumersIn = ({ history, consumers, lagsMicros }: Incoming<'consum
 export class Feed implements AsyncIterable<FeedBatch> {
   readonly #requests: Requests;
   readonly #deadlineMs: number;
+  readonly #origin: symbol;
   /** The cluster in which the history began. */
   readonly #cluster: string;
   readonly #consumer: ConsumerEntry;
@@ -68,7 +70,8 @@ export class Feed implements AsyncIterable<FeedBatch> {
   #isReading = false;
 
   /** @internal */
-  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>) {
+  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>, origin: symbol) {
+    this.#origin = origin;
     this.#requests = requests;
     this.#deadlineMs = deadlineMs;
     this.#cluster = nameOf(opened.history);
@@ -127,12 +130,15 @@ export class Feed implements AsyncIterable<FeedBatch> {
   }
 
   /**
-   * Goes on at once with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. It resolves
-   * to the position to store with the copy. Unlike the time, that names the last commit before it, so that a rollback is noticed.
+   * Goes on at once with the commits that follow a snapshot of this connection, such as one that has been copied. It resolves to the
+   * position to store with the copy, which names the last commit before it, so that a rollback is noticed.
    */
-  seekAfter(time: number): Promise<string> {
-    if (!Number.isSafeInteger(time) || time < 0) throw new RangeError(`${time} is no cluster time.`);
-    this.seek(`${this.#cluster}-${endOfTime(time)}`);
+  seekAfter(snapshot: Snapshot): Promise<string> {
+    if (!(snapshot instanceof Snapshot))
+      throw new TypeError('Pass the snapshot itself, and not its time. To go on in a later process, store the position, and call seek.');
+    if (snapshot.origin !== this.#origin)
+      throw new RangeError("The snapshot is of another connection, whose times may mean other commits. Take it from the feed's own.");
+    this.seek(`${this.#cluster}-${endOfTime(snapshot.time)}`);
     const named = this.#name(this.#received);
     named.catch(() => {}); // A caller that stores no position need not wait for it.
     return named;

@@ -9,7 +9,9 @@ import { Engine } from './engine.js';
 import {
   AbortedError,
   CommittedNotInViewError,
+  ConsumerExistsError,
   HawserError,
+  NoSuchConsumerError,
   NoSuchShareError,
   OutcomeUnknownError,
   RefusedError,
@@ -42,9 +44,11 @@ import { LiveQueries } from './watch/live-queries.js';
 import { LiveQuery, type QueryResult } from './watch/live-query.js';
 import { PendingView } from './watch/pending-view.js';
 import { parseId, type TransactionId } from './wire/id.js';
+import type { Question } from './wire/to-gateway.js';
 
 const DEFAULT_DEADLINE_MS = 10_000;
 const MAX_LABEL_LENGTH = 64;
+const FIRST_VERSION_WITH_CREATE_FEED = 11;
 
 export interface ConnectOptions {
   /** Needed if the cluster has access control. */
@@ -243,21 +247,47 @@ export class Hawser extends Handle {
   }
 
   /**
-   * Opens the feed of a named consumer, at the position that it last acknowledged. No share need be open.
+   * Creates a named consumer, and opens its feed. It rejects with a `ConsumerExistsError` if the name is taken. Do this once, when the
+   * consumer is first deployed. A program that does it at each start is not told if its consumer has been lost. No share need be open.
    *
    * @param pattern a share's name, in which each `*` stands for any run of characters. It also matches shares that are created later, so
    * one of the token's grants must cover all of it. A consumer keeps its pattern for life
    */
-  async feed(consumer: string, pattern: string, { start = 'oldest' }: FeedOptions = {}): Promise<Feed> {
-    requireSendable([consumer, pattern]);
+  async createFeed(consumer: string, pattern: string, { start = 'oldest' }: FeedOptions = {}): Promise<Feed> {
     if (start !== 'oldest' && start !== 'now')
       throw new TypeError(`A feed starts at 'oldest' or 'now', not at '${start}'.`);
-    const { requests } = this.#engine;
+    const serial = 2 ** 52 + Math.floor(Math.random() * 2 ** 52);
+    const feed = await this.#askForFeed({ kind: 'createFeed', consumer, pattern, fromNow: start === 'now', serial });
+    if (!feed) throw new ConsumerExistsError(consumer);
+    return feed;
+  }
+
+  /**
+   * Opens the feed of a consumer, at the position that it last acknowledged. It rejects with a `NoSuchConsumerError` if that was never
+   * created, or has been removed or lost. No share need be open.
+   *
+   * @param pattern must be the one with which the consumer was created
+   */
+  async feed(consumer: string, pattern: string, ...rest: []): Promise<Feed> {
+    if (rest.length > 0) throw new TypeError("A consumer's start is given once, to createFeed. Leave it out here.");
+    const feed = await this.#askForFeed({ kind: 'resumeFeed', consumer, pattern });
+    if (!feed) throw new NoSuchConsumerError(consumer, pattern);
+    return feed;
+  }
+
+  /** Version 10 has one request that both opens and creates, so there a look at the list comes first. */
+  async #askForFeed(question: Extract<Question, { kind: 'createFeed' | 'resumeFeed' }>): Promise<Feed | undefined> {
+    const { consumer, pattern } = question;
+    requireSendable([consumer, pattern]);
+    const { requests, calls, views } = this.#engine;
+    const isOld = calls.version < FIRST_VERSION_WITH_CREATE_FEED;
+    const creates = question.kind === 'createFeed';
+    if (isOld && (await this.consumers()).some(({ name }) => name === consumer) === creates) return undefined;
     const opened = await requests.ask(
-      { kind: 'openFeed', consumer, pattern, fromNow: start === 'now' },
+      isOld ? { kind: 'openFeed', consumer, pattern, fromNow: creates && question.fromNow } : question,
       this.#deadlineMs,
     );
-    return new Feed(requests, this.#deadlineMs, opened);
+    return opened.consumers[0] && new Feed(requests, this.#deadlineMs, opened, views.latest.origin);
   }
 
   /**
@@ -282,7 +312,7 @@ export class Hawser extends Handle {
 
   #pastOf(pattern: string): Past {
     requireSendable([pattern]);
-    return new Past(this.#engine.requests, this.#deadlineMs, pattern);
+    return new Past(this.#engine.requests, this.#deadlineMs, pattern, this.#engine.views.latest.origin);
   }
 
   /** Lists this identity's consumers, or for an admin all, by name. */

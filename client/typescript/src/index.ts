@@ -32,6 +32,8 @@ export {
   KeyOccupiedError,
   LeaseLostError,
   MappingError,
+  ConsumerExistsError,
+  NoSuchConsumerError,
   NoSuchShareError,
   NotRetainedError,
   OutcomeUnknownError,

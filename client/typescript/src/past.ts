@@ -45,9 +45,10 @@ const after = (time: number): HistoryPosition => ({ commit: endOfTime(time), par
 class PastSnapshot extends Snapshot {
   readonly #initialAgeMs: number;
 
-  constructor(time: number, present: number, copies: ShareCopy[], deleted: ReadonlySet<string>) {
+  constructor(origin: symbol, time: number, present: number, copies: ShareCopy[], deleted: ReadonlySet<string>) {
     const byName = new Map(copies.filter(({ name }) => !deleted.has(name)).map((copy) => [copy.name, copy]));
     super(
+      origin,
       time,
       byName,
       new Moment(),
@@ -72,6 +73,7 @@ export class Past {
     private readonly requests: Requests,
     private readonly deadlineMs: number,
     private readonly pattern: string,
+    private readonly origin: symbol,
   ) {}
 
   async *history({ collection, key, since, until }: HistoryQuery): AsyncGenerator<FeedCommit> {
@@ -89,7 +91,7 @@ export class Past {
       lagsMicros: [0],
       time: end,
       consumers,
-    });
+    }, this.origin);
     const matches = (change: FeedChange) =>
       (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));
     const isInSpan = ({ time, timeOfDay }: FeedCommit) =>
@@ -152,7 +154,7 @@ export class Past {
     const copies = shares
       .flatMap(({ id }) => byId.get(id) ?? [])
       .map(({ id, name, generation, tree }) => new ShareCopy(id, new ShareIdentity(name, generation), tree));
-    return new PastSnapshot(time, present, copies, deleted);
+    return new PastSnapshot(this.origin, time, present, copies, deleted);
   }
 
   /**

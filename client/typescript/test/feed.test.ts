@@ -1,7 +1,7 @@
 import { expect, test } from 'vitest';
 import type { Requests } from '../src/connection/requests.js';
 import { Feed } from '../src/feed.js';
-import type { FeedCommit } from '../src/index.js';
+import { ConsumerExistsError, type FeedCommit, NoSuchConsumerError } from '../src/index.js';
 import { endOfTime, LAST_PART } from '../src/wire/history.js';
 import type { Incoming } from '../src/wire/to-process.js';
 import { useCluster } from './support/cluster.js';
@@ -37,7 +37,9 @@ test('a consumer gets whole commits with their values, and resumes where it has 
   );
   await planner.delete('fed/a');
 
-  const feed = await billing.feed('billing', 'fed/*');
+  await expect(billing.feed('billing', 'fed/*')).rejects.toThrow(NoSuchConsumerError);
+  const feed = await billing.createFeed('billing', 'fed/*');
+  await expect(planner.createFeed('billing', 'fed/*')).rejects.toThrow(ConsumerExistsError);
   const [first, second, deletion] = await untilNow(feed);
   expect(shown(first!)).toEqual([['fed/a', 'map', 'r1', undefined, { box: 'MSKU1', kg: 5 }]]);
   expect(shown(second!).sort()).toEqual([
@@ -62,13 +64,14 @@ test('a consumer gets whole commits with their values, and resumes where it has 
   );
   expect([await billing.removeConsumer('billing'), await billing.removeConsumer('billing')]).toEqual([true, false]);
   await expect(feed.acknowledge(feed.position)).rejects.toThrow('has been removed');
+  await expect(billing.feed('billing', 'fed/*')).rejects.toThrow("--create billing 'fed/*'");
 });
 
 test('a commit that fills several pages comes whole', async () => {
   const hawser = await cluster.connect();
   const blobs = (await hawser.create('large-fed')).map<string>('blobs');
   await hawser.transact((tx) => blobs.put(tx, 'earlier', 'x'));
-  const feed = await hawser.feed('large', 'large-fed', { start: 'now' });
+  const feed = await hawser.createFeed('large', 'large-fed', { start: 'now' });
   await hawser.transact((tx) => {
     for (let key = 0; key < 30; key++) blobs.put(tx, `${key}`, 'x'.repeat(100_000));
   });
@@ -80,7 +83,7 @@ test('a commit that fills several pages comes whole', async () => {
 
 test('positions name the history, which outlasts a recovery, and those of another are refused', () => {
   const opened = { history: 1n, time: 5, consumers: [{ position: { commit: endOfTime(5), part: LAST_PART } }] };
-  const feed = new Feed({} as Requests, 1_000, opened as unknown as Incoming<'consumers'>);
+  const feed = new Feed({} as Requests, 1_000, opened as unknown as Incoming<'consumers'>, Symbol());
 
   expect(feed.position).toBe(`0000000000000001-${endOfTime(5)}`);
   expect(() => feed.seek(`0000000000000002-${endOfTime(5)}`)).toThrow('restored from a backup');
@@ -128,18 +131,25 @@ test('the past tells who changed a key, and what the shares held', async () => {
   await expect(auditor.snapshotAt(noon, 'past/none')).rejects.toThrow('past/none');
 });
 
-test('the position after a seek to a time names the last commit before it', async () => {
+test('the position after a seek to a snapshot names the last commit before it', async () => {
   const hawser = await cluster.connect();
   const moves = (await hawser.create('sought')).counter('moves');
-  const feed = await hawser.feed('seeker', 'sought');
+  const feed = await hawser.createFeed('seeker', 'sought');
   await hawser.transact((tx) => moves.add(tx, 1));
-  const { time } = hawser.snapshot();
+  const snapshot = hawser.snapshot();
   await hawser.transact((tx) => moves.add(tx, 1));
 
-  const position = await feed.seekAfter(time);
+  const other = await cluster.connect();
+  await other.open('sought');
+  expect(() => feed.seekAfter(other.snapshot())).toThrow('another connection');
+  expect(() => feed.seekAfter(snapshot.time as never)).toThrow('Pass the snapshot itself');
+  const ofThePast = await feed.seekAfter(await hawser.snapshotAt(snapshot.time, 'sought'));
+  const position = await feed.seekAfter(snapshot);
+
+  expect(ofThePast).toBe(position);
 
   expect(position).toBe(feed.position);
-  expect(position).not.toContain(endOfTime(time));
+  expect(position).not.toContain(endOfTime(snapshot.time));
   const resumed = await hawser.feed('seeker', 'sought');
   resumed.seek(position);
   expect((await untilNow(resumed)).flatMap(shown)).toEqual([['sought', 'counter', '', 1, 2]]);

@@ -80,6 +80,8 @@ const toGateway: ToGateway[] = [
   { kind: 'confirm', ticket: Uint8Array.of(1, 2), order: { kind: 'delete', request: 9, share: 0, absentName: 'a' } },
   { kind: 'listShares', request: 2, prefix: 'yard/' },
   { kind: 'openFeed', request: 2, consumer: 'billing', pattern: 'yard/*', fromNow: true },
+  { kind: 'resumeFeed', request: 2, consumer: 'billing', pattern: 'yard/*' },
+  { kind: 'createFeed', request: 2, consumer: 'billing', pattern: 'yard/*', fromNow: true, serial: 2 ** 52 },
   { kind: 'readFeed', request: 2, pattern: 'yard/*', after: POSITION, maxBytes: 300 },
   {
     kind: 'keepPosition',

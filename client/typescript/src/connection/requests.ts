@@ -14,6 +14,8 @@ interface Replies {
   find: Incoming<'hits'>;
   fetch: Incoming<'fetched'>;
   openFeed: Incoming<'consumers'>;
+  resumeFeed: Incoming<'consumers'>;
+  createFeed: Incoming<'consumers'>;
   readFeed: Incoming<'feedPage'> | Incoming<'notRetained'>;
   keepPosition: Incoming<'consumers'>;
   listConsumers: Incoming<'consumers'>;

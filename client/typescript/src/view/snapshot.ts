@@ -23,6 +23,8 @@ export class Snapshot extends Handle implements ReadContext {
   readonly copies: ReadonlyMap<string, ShareCopy>;
   /** @internal */
   readonly freshAt: Moment;
+  /** @internal All snapshots of one connection have it in common, and no others. */
+  readonly origin: symbol;
   readonly time: number;
   /** The names of the shares that are open, but that it does not hold, because their group is down or cannot be reached. */
   readonly unavailableShares: readonly string[];
@@ -31,12 +33,14 @@ export class Snapshot extends Handle implements ReadContext {
 
   /** @internal */
   constructor(
+    origin: symbol,
     time: number,
     copies: ReadonlyMap<string, ShareCopy>,
     freshAt: Moment,
     unavailable: readonly ShareIdentity[] = [],
   ) {
     super();
+    this.origin = origin;
     this.#unavailable = unavailable;
     this.unavailableShares = unavailable.map(({ name }) => name);
     this.time = time;
@@ -84,7 +88,7 @@ export class Snapshot extends Handle implements ReadContext {
 
   /** @internal Returns the same shares without their objects. */
   emptied(): Snapshot {
-    this.#emptied ??= new Snapshot(
+    this.#emptied ??= new Snapshot(this.origin, 
       this.time,
       new Map(Array.from(this.copies, ([name, copy]) => [name, copy.emptied()])),
       this.freshAt,
@@ -94,14 +98,14 @@ export class Snapshot extends Handle implements ReadContext {
 
   /** @internal Takes other copies of its shares, which were made from those of this or an earlier snapshot. */
   withCopies(copies: ReadonlyMap<string, ShareCopy>, { time, freshAt }: Snapshot): Snapshot {
-    return new Snapshot(time, copies, freshAt, this.#unavailable);
+    return new Snapshot(this.origin, time, copies, freshAt, this.#unavailable);
   }
 
   /** @internal */
   without(share: string): Snapshot {
     const copies = new Map([...this.copies].filter(([name]) => name !== share));
     const unavailable = this.#unavailable.filter(({ name }) => name !== share);
-    return new Snapshot(this.time, copies, this.freshAt, unavailable);
+    return new Snapshot(this.origin, this.time, copies, this.freshAt, unavailable);
   }
 
   /** @internal Returns the names of its shares, the unavailable ones included, that a later snapshot lacks because they were deleted. */

@@ -42,7 +42,7 @@ function changesIn(input: Reader, ranges: KeyRanges) {
  * Snapshots leave it out as *unavailable* until it is back, and no doubt stands between it and the others.
  */
 export class Views {
-  latest = new Snapshot(0, new Map(), new Moment());
+  latest = new Snapshot(Symbol(), 0, new Map(), new Moment());
   receivedTime = 0;
   readonly downloads = new Downloads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
@@ -280,6 +280,6 @@ export class Views {
     this.#copiesChanged = false;
     this.#lastWhole = this.#unavailable.size > 0 ? this.lastWhole : undefined;
     const unavailable = [...this.#unavailable.values()].map(({ copy }) => copy.identity);
-    this.latest = new Snapshot(this.receivedTime, copies, this.#freshAt, unavailable);
+    this.latest = new Snapshot(this.latest.origin, this.receivedTime, copies, this.#freshAt, unavailable);
   }
 }

@@ -21,6 +21,8 @@ export type Question =
   /** Without a generation, it means whichever share has the name. */
   | { kind: 'fetch'; share: string; generation?: number; time: number; latest: boolean; selection: Selection }
   | { kind: 'openFeed'; consumer: string; pattern: string; fromNow: boolean }
+  | { kind: 'resumeFeed'; consumer: string; pattern: string }
+  | { kind: 'createFeed'; consumer: string; pattern: string; fromNow: boolean; serial: number }
   | { kind: 'readFeed'; pattern: string; after: HistoryPosition; maxBytes: number }
   | { kind: 'keepPosition'; consumer: string; serial: number; position: HistoryPosition }
   | { kind: 'listConsumers' }
@@ -123,6 +125,11 @@ function write(out: Writer, message: ToGateway): Writer {
       return out.byte(28).list(message.shares, (to, share) => to.varint(share));
     case 'listShares':
       return out.byte(4).varint(message.request).string(message.prefix);
+    case 'resumeFeed':
+      return out.byte(87).varint(message.request).string(message.consumer).string(message.pattern);
+    case 'createFeed':
+      out.byte(88).varint(message.request).string(message.consumer).string(message.pattern);
+      return out.bool(message.fromNow).varint(message.serial);
     case 'openFeed':
       return out
         .byte(80)

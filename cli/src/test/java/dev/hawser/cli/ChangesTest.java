@@ -58,6 +58,7 @@ class ChangesTest {
         writer.run(tx -> keys.forEach(key -> sites.put(tx, key, 1)));
         JsonNode noteOfNames = JSON.valueToTree("sites/map/SSI");
 
+        List.of("plain", "typed", "http").forEach(consumer -> writer.createFeed(consumer, "keys"));
         assertThat(keysIn(changes("plain", "keys").succeeded()).size()).isEqualTo(keys.size() + 1);
         String typed = changes("typed", "keys", "--typed").succeeded();
         assertThat(keysIn(typed))
@@ -78,6 +79,7 @@ class ChangesTest {
         SharedMap<String, Integer> slots = writer.create("pipe").map("slots", Integer.class);
         writer.run(tx -> slots.put(tx, "first", 1));
         writer.run(tx -> slots.put(tx, "second", 2));
+        writer.createFeed("billing", "pipe");
         var command = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-cp",
@@ -126,6 +128,24 @@ class ChangesTest {
         }
 
         assertThat(hawser("consumers", "-c", cluster.addresses()).succeeded()).doesNotContain("stray");
+    }
+
+    @Test
+    void aConsumerIsCreatedOnceAndNeverByReading() throws Exception {
+        SharedMap<String, Integer> slots = writer.create("once").map("slots", Integer.class);
+        writer.run(tx -> slots.put(tx, "first", 1));
+        assertThat(changes("all", "once").failed()).contains("hawser consumers --create all 'once'");
+        assertThat(changes("new", "once", "--from-now").failed()).contains("--create new 'once' --from-now");
+
+        hawser("consumers", "-c", cluster.addresses(), "--create", "all", "once").succeeded();
+        hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once", "--from-now").succeeded();
+        writer.run(tx -> slots.put(tx, "second", 2));
+
+        assertThat(hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once").failed()).contains("exists already");
+        assertThat(changes("all", "once").succeeded()).contains("first", "second");
+        assertThat(changes("new", "once").succeeded()).contains("second").doesNotContain("first");
+        writer.removeConsumer("all");
+        assertThat(changes("all", "once").failed()).contains("There is no consumer 'all'");
     }
 
     private static String text(Random random) {

@@ -76,6 +76,7 @@ class CommandsTest {
                     .contains("yard/A\tslots\tA-2", "crate")
                     .doesNotContain("A-1");
 
+            run("consumers", "-c", addresses, "--create", "billing", "yard/*");
             assertThat(run("changes", "-c", addresses, "--consumer", "billing", "--until-now", "yard/*")
                             .out()
                             .lines()

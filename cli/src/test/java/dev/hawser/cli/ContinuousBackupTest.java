@@ -103,10 +103,10 @@ class ContinuousBackupTest {
             hawser.admin("drop-index", Json.write(numbers));
             hawser.admin("create-index", Json.write(seals));
             hawser.create("yard/later");
-            hawser.feed("billing", "yard/*");
-            hawser.feed("backup/20270109", "*");
+            hawser.createFeed("billing", "yard/*");
+            hawser.createFeed("backup/20270109", "*");
             // Earlier builds gave the folder's consumer this name.
-            hawser.feed("backup/%08x".formatted(folder.toRealPath().toString().hashCode()), "*");
+            hawser.createFeed("backup/%08x".formatted(folder.toRealPath().toString().hashCode()), "*");
             following(cluster, () -> {
                 awaitThePresent();
                 hawser.admin("revoke", Json.write(thief));
@@ -126,7 +126,7 @@ class ContinuousBackupTest {
                             .all())
                     .containsExactly(thief);
             assertThat(hawser.consumers()).map(FeedConsumer::name).containsExactly("backup/20270109", "billing");
-            Feed feed = hawser.feed("billing", "yard/*", Feed.Start.NOW);
+            Feed feed = hawser.feed("billing", "yard/*");
             assertThatThrownBy(feed::next).isInstanceOf(NotRetainedException.class);
         }
         assertThat(BackupFile.verify(file).consumers())
@@ -308,7 +308,7 @@ class ContinuousBackupTest {
             assertThat(folder).doesNotExist();
 
             Path file = folder.resolveSibling("port.backup");
-            cluster.connect().feed("billing", "yard/*", Feed.Start.NOW);
+            cluster.connect().createFeed("billing", "yard/*", Feed.Start.NOW);
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
             assertThat(BackupFile.verify(file).consumers()).hasSize(1);
         }

@@ -72,7 +72,7 @@ class MonitoringTest {
     void theDashboardAndTheAlertsNameOnlyMetricsThatExist(@TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, ClusterPlan.servers(1).secured());
                 Hawser hawser = connect(cluster)) {
-            hawser.feed("billing", "yard/*");
+            hawser.createFeed("billing", "yard/*");
             while (!metrics(cluster).contains("consumer=\"billing\"")) {
                 Thread.sleep(100);
             }

@@ -19,7 +19,7 @@ package dev.hawser;
  * the effect, and {@link #seek} to it at the start.
  */
 public interface Feed {
-    /** Where a consumer begins that does not exist yet. */
+    /** Where a new consumer begins. */
     enum Start {
         /** At the oldest commit from which the history is whole. */
         OLDEST,
@@ -40,7 +40,7 @@ public interface Feed {
     void acknowledge(String position);
 
     /**
-     * Returns the position after the last batch. Right after {@link #seekAfter} it asks the cluster for the last commit by that time, and may
+     * Returns the position after the last batch. Right after {@link #seekAfter} it asks the cluster for the last commit of that snapshot, and may
      * then fail as {@link #next} does.
      */
     String position();
@@ -53,8 +53,9 @@ public interface Feed {
     void seek(String position);
 
     /**
-     * Goes on with the commits whose cluster times are above this one, such as the time of a snapshot that has been copied. Store the {@link
-     * #position} with the copy, and not the time, which a cluster whose volumes were rolled back uses again.
+     * Goes on with the commits that follow a snapshot, such as one that has been copied. Store the {@link #position} with the copy.
+     *
+     * @throws IllegalArgumentException if the snapshot is of another connection. Only its own would notice that the cluster has lost it
      */
-    void seekAfter(long time);
+    void seekAfter(Snapshot snapshot);
 }

@@ -165,18 +165,27 @@ public interface Hawser extends AutoCloseable {
     ShareLocation locate(String name);
 
     /**
-     * Opens the feed of a named consumer, at the position that it last acknowledged. A new consumer starts at the oldest commit that is
-     * retained. No share need be open. Blocks.
+     * Creates a named consumer, which starts at the oldest commit that is retained, and opens its feed. Do this once, when the consumer is
+     * first deployed. A program that does it at each start is not told if its consumer has been lost. No share need be open. Blocks.
      *
      * @param pattern a share's name, in which each {@code *} stands for any run of characters. It also matches shares that are created
      *     later, so one of the token's grants must cover all of it. A consumer keeps its pattern for life
+     * @throws ConsumerExistsException if the name is taken
      */
-    default Feed feed(String consumer, String pattern) {
-        return feed(consumer, pattern, Feed.Start.OLDEST);
+    default Feed createFeed(String consumer, String pattern) {
+        return createFeed(consumer, pattern, Feed.Start.OLDEST);
     }
 
-    /** Does the same, and says where the consumer starts if it is new. */
-    Feed feed(String consumer, String pattern, Feed.Start start);
+    /** Does the same, and says where the consumer starts. */
+    Feed createFeed(String consumer, String pattern, Feed.Start start);
+
+    /**
+     * Opens the feed of a consumer, at the position that it last acknowledged. No share need be open. Blocks.
+     *
+     * @param pattern must be the one with which the consumer was {@linkplain #createFeed created}
+     * @throws NoSuchConsumerException if it was never created, or has been removed or lost
+     */
+    Feed feed(String consumer, String pattern);
 
     /** Lists this identity's consumers, or for an admin all, by name. Blocks. */
     List<FeedConsumer> consumers();

@@ -1,5 +1,8 @@
 package dev.hawser.cli.admin;
 
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ArgGroup;
+import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
@@ -10,19 +13,50 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "consumers",
-        header = "List the consumers of the history, or remove one.",
-        description = "An admin sees all of them, and any other identity its own.")
+        header = "List the consumers of the history, or create or remove one.",
+        description = "An admin sees all of them, and any other identity its own. Only the identity that creates a consumer, and admins, can use it.")
 public final class ConsumersCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
-    @Option(names = "--remove", paramLabel = "NAME", description = "Forget this consumer and its position.")
-    private @Nullable String toRemove;
+    @ArgGroup
+    private Change change = new Change();
+
+    private static final class Change {
+        @ArgGroup(exclusive = false)
+        @Nullable
+        Creation creation;
+
+        @Option(names = "--remove", paramLabel = "NAME", description = "Forget this consumer and its position.")
+        @Nullable
+        String toRemove;
+    }
+
+    private static final class Creation {
+        @Option(
+                names = "--create",
+                required = true,
+                paramLabel = "NAME",
+                description = "Create this consumer, at the oldest commit that is retained. It fails if the name is taken.")
+        String name = "";
+
+        @Parameters(paramLabel = "PATTERN", description = "The shares that it reads, such as 'yard/*'.")
+        String pattern = "";
+
+        @Option(names = "--from-now", description = "Start it at the present.")
+        boolean fromNow;
+    }
 
     @Override
     public Integer call() {
+        Creation creation = change.creation;
+        String toRemove = change.toRemove;
         try (Hawser hawser = cluster.connect()) {
-            if (toRemove == null) {
+            if (creation != null) {
+                Feed feed = hawser.createFeed(
+                        creation.name, creation.pattern, creation.fromNow ? Feed.Start.NOW : Feed.Start.OLDEST);
+                out().println("Created '%s', which starts after position %s.".formatted(creation.name, feed.position()));
+            } else if (toRemove == null) {
                 var table = new Table("CONSUMER", "PATTERN", "IDENTITY", "BEHIND BY", "POSITION");
                 hawser.consumers()
                         .forEach(consumer -> table.add(

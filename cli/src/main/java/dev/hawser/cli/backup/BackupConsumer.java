@@ -33,14 +33,14 @@ final class BackupConsumer {
 
     private @Nullable CompletableFuture<?> removalOfFormer;
 
-    /** Creates the consumer, unless the folder has one. */
+    /** Creates the consumer only for a folder that has no base yet. */
     BackupConsumer(Feeds feeds, BackupFolder folder) throws IOException {
         this.feeds = feeds;
         String path = folder.path().toRealPath().toString();
         // A copy of the folder has its id, and a folder on another machine may have its path.
         name = PREFIX + HexFormat.of().toHexDigits((path + folder.id()).hashCode());
         formerName = FORMER_PREFIX + HexFormat.of().toHexDigits(path.hashCode());
-        feed = Futures.await(feeds.open(name, "*", Feed.Start.NOW));
+        feed = Futures.await(folder.bases().isEmpty() ? feeds.openOrCreate(name, "*", Feed.Start.NOW) : feeds.open(name, "*"));
         openedAt = Futures.await(feeds.present("*", ToGateway.AskPresent.TIMES_ONLY))
                 .earliest();
     }

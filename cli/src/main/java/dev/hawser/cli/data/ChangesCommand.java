@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
         header = "Print every commit to some shares as a line of JSON, from where a named consumer left off.",
         description =
                 "The cluster keeps the consumer's position, which is raised once lines are safe in a file. So after a kill some lines may"
-                        + " come again. The reader of a pipe may never see its lines, so it must store each one's position, and resume with --after. A new consumer starts at the oldest commit that is retained.",
+                        + " come again. The reader of a pipe may never see its lines, so it must store each one's position, and resume with --after. Create the consumer first, with 'hawser consumers --create'.",
         exitCodeListHeading = "%nExit status:%n",
         exitCodeList = {
             "0:it has caught up",
@@ -50,7 +50,7 @@ public final class ChangesCommand extends PrintingCommand {
     @Option(names = "--until-now", description = "End once all that was committed before the start has been printed.")
     private boolean untilNow;
 
-    @Option(names = "--from-now", description = "If the consumer is new, start at the present.")
+    @Option(names = "--from-now", hidden = true)
     private boolean fromNow;
 
     @Option(
@@ -64,14 +64,13 @@ public final class ChangesCommand extends PrintingCommand {
 
     @Override
     public Integer call() {
+        if (fromNow) {
+            throw new IllegalArgumentException(
+                    "Leave out --from-now, and create the consumer once, with: hawser consumers --create %s '%s' --from-now"
+                            .formatted(consumer, pattern));
+        }
         try (Hawser hawser = cluster.connect()) {
-            if (after != null) {
-                Futures.await(((HawserClient) hawser).feeds().checkPosition(after));
-            }
-            Feed feed = hawser.feed(
-                    Objects.requireNonNull(consumer),
-                    Objects.requireNonNull(pattern),
-                    fromNow ? Feed.Start.NOW : Feed.Start.OLDEST);
+            Feed feed = hawser.feed(Objects.requireNonNull(consumer), Objects.requireNonNull(pattern));
             if (after != null) {
                 feed.seek(after);
             }

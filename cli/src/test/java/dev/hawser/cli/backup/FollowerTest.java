@@ -37,7 +37,7 @@ class FollowerTest {
             Hawser hawser = cluster.connect();
             String former = "backup/%08x"
                     .formatted(folder.path().toRealPath().toString().hashCode());
-            hawser.feed(former, "*");
+            hawser.createFeed(former, "*");
 
             followUntil("Following the cluster", cluster);
             assertThat(hawser.consumers()).map(FeedConsumer::name).hasSize(2).contains(former);

@@ -188,7 +188,7 @@ final class SaveFolders {
                 Hawser operator = clients.operator()) {
             List<Share> yards = planner.open(Transfer.YARDS);
             // Opening the feed makes the consumer, so that the checkpoints hold it.
-            Billing.feed(planner);
+            planner.createFeed("billing", "yard/*");
             List<Share> ballasts = new ArrayList<>();
             for (int group = 1; group <= groupCount; group++) {
                 String name = "ballast/" + group;

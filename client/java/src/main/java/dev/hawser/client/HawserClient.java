@@ -82,7 +82,8 @@ public final class HawserClient implements Hawser {
         this.mayBlock = mayBlock;
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
-        feeds = new Feeds(loop, engine.questions::ask, engine.questions.fetchSender(0), this::await);
+        feeds = new Feeds(
+                loop, engine.questions::ask, engine.questions.fetchSender(0), engine.connection::speaks, this::await, engine.views.latest().origin());
         engine.inbox.post(engine.connection::start);
     }
 
@@ -250,8 +251,13 @@ public final class HawserClient implements Hawser {
     }
 
     @Override
-    public Feed feed(String consumer, String pattern, Feed.Start start) {
-        return await(() -> feeds.open(consumer, pattern, start));
+    public Feed createFeed(String consumer, String pattern, Feed.Start start) {
+        return await(() -> feeds.create(consumer, pattern, start));
+    }
+
+    @Override
+    public Feed feed(String consumer, String pattern) {
+        return await(() -> feeds.open(consumer, pattern));
     }
 
     @Override

@@ -125,8 +125,13 @@ final class TracedHawser implements Hawser {
     }
 
     @Override
-    public Feed feed(String consumer, String pattern, Feed.Start start) {
-        return hawser.feed(consumer, pattern, start);
+    public Feed createFeed(String consumer, String pattern, Feed.Start start) {
+        return hawser.createFeed(consumer, pattern, start);
+    }
+
+    @Override
+    public Feed feed(String consumer, String pattern) {
+        return hawser.feed(consumer, pattern);
     }
 
     @Override

@@ -91,9 +91,9 @@ class AccessControlTest {
                 Hawser billing = CLUSTER.builder()
                         .token(() -> SECURITY.token("billing", HOUR, "read:yard/*"))
                         .connect()) {
-            assertThatThrownBy(() -> billing.feed("all", "*")).isInstanceOf(AccessDeniedException.class);
-            assertThatThrownBy(() -> billing.feed("all", "yard*")).isInstanceOf(AccessDeniedException.class);
-            Feed feed = billing.feed("billing", "yard/*A", Feed.Start.NOW);
+            assertThatThrownBy(() -> billing.createFeed("all", "*")).isInstanceOf(AccessDeniedException.class);
+            assertThatThrownBy(() -> billing.createFeed("all", "yard*")).isInstanceOf(AccessDeniedException.class);
+            Feed feed = billing.createFeed("billing", "yard/*A", Feed.Start.NOW);
             SharedCounter lifts = crane.open("yard/A").counter("lifts");
             crane.run(TransactionOptions.labelled("lift"), tx -> lifts.add(tx, 3));
 

@@ -107,7 +107,7 @@ class CrowdsTest {
     void consumersOfACommitThatReplacedMuchGetEachObjectOnce() {
         SharedMap<Integer, String> scans = service.create("scans").map("scans", Integer.class, String.class);
         IntStream.range(0, 150).forEach(key -> commit(tx -> scans.overwrite(tx, key, "Gdańsk" + "s".repeat(100_000))));
-        String before = service.feed("audit", "scans", Feed.Start.NOW).position();
+        String before = service.createFeed("audit", "scans", Feed.Start.NOW).position();
         commit(tx -> {
             IntStream.range(0, 150).forEach(key -> scans.delete(tx, key));
             scans.overwrite(tx, 0, "again");
@@ -207,9 +207,10 @@ class CrowdsTest {
     @Test
     void waitingConsumersLeaveRoomForALargeCommitWhichEachThenGets() {
         service.create("quiet").close();
+        service.createFeed("waiting", "quiet", Feed.Start.NOW);
         connect(150);
         List<Feed> feeds = callers.stream()
-                .map(caller -> caller.feed("waiting", "quiet", Feed.Start.NOW))
+                .map(caller -> caller.feed("waiting", "quiet"))
                 .toList();
         List<CompletableFuture<Integer>> changes = feeds.stream()
                 .map(feed -> CompletableFuture.supplyAsync(

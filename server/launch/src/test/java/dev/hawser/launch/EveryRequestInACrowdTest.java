@@ -86,7 +86,7 @@ class EveryRequestInACrowdTest {
                 .toList();
         service.admin("create-index", """
                 {"name": "vessels", "pattern": "plans", "map": "slots", "field": "vessel", "unique": false}""");
-        position = service.feed("audit", LargestRequests.SHARE).position();
+        position = service.createFeed("audit", LargestRequests.SHARE).position();
         consumer = new RawSession(ToProcess.Consumers.class, 1)
                         .say(
                                 RawLink.Tcp::new,

@@ -1,5 +1,7 @@
 package dev.hawser.launch;
 
+import dev.hawser.kernel.wire.ToGateway.CreateFeed;
+import dev.hawser.kernel.wire.ToGateway.ResumeFeed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -174,6 +176,8 @@ final class LargestRequests {
                         ToProcess.Opened.class,
                         ask -> new Confirm(new Ticket(1, 1, ask.time()).encode(), new Open(ask.number, NAMES, true))),
                 new Row(10, ToProcess.Consumers.class, ask -> new OpenFeed(ask.number, "audit", SHARE, false)),
+                new Row(10, ToProcess.Consumers.class, ask -> new ResumeFeed(ask.number, "audit", SHARE)),
+                new Row(10, ToProcess.Consumers.class, ask -> new CreateFeed(ask.number, "audit", SHARE, false, ConsumerEntry.LEAST_DRAWN_SERIAL)),
                 new Row(
                         10,
                         ToProcess.FeedPage.class,

@@ -1,5 +1,8 @@
 package dev.hawser.client.feed;
 
+import java.util.Objects;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.Snapshot;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
@@ -178,11 +181,12 @@ public final class FeedReader implements Feed {
     }
 
     @Override
-    public void seekAfter(long time) {
-        if (time < 0) {
-            throw new IllegalArgumentException("A cluster time is not negative, unlike " + time + ".");
+    public void seekAfter(Snapshot snapshot) {
+        if (!(Objects.requireNonNull(snapshot) instanceof RawSnapshot raw && raw.origin() == feeds.origin())) {
+            throw new IllegalArgumentException(
+                    "The snapshot is of another connection, whose times may mean other commits. Take it from the feed's own.");
         }
-        seek(HistoryPosition.after(time));
+        seek(HistoryPosition.after(snapshot.time()));
         isUnnamed = true;
     }
 }

@@ -1,5 +1,8 @@
 package dev.hawser.client.feed;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.NoSuchConsumerException;
+import dev.hawser.ConsumerExistsException;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
@@ -21,11 +24,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
-public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waiter) {
+/** Creates, opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
+public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate speaks, Waiter waiter, Object origin) {
     /** Gateways have lower limits, and say which. This one only keeps a huge text off the wire. */
     private static final int MAX_TEXT_BYTES = 4_096;
 
@@ -42,13 +46,63 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, Waiter waite
         <T> T await(Supplier<CompletableFuture<T>> question);
     }
 
-    public CompletableFuture<FeedReader> open(String consumer, String pattern, Feed.Start start) {
-        Objects.requireNonNull(start);
+    /** Fails with {@link NoSuchConsumerException} if the consumer is missing. */
+    public CompletableFuture<FeedReader> open(String consumer, String pattern) {
+        return askForFeed(
+                consumer,
+                pattern,
+                number -> new ToGateway.ResumeFeed(number, consumer, pattern),
+                null,
+                () -> new NoSuchConsumerException(consumer, pattern));
+    }
+
+    /** Fails with {@link ConsumerExistsException} if the name is taken. */
+    public CompletableFuture<FeedReader> create(String consumer, String pattern, Feed.Start start) {
+        boolean fromNow = Objects.requireNonNull(start) == Feed.Start.NOW;
+        long least = ConsumerEntry.LEAST_DRAWN_SERIAL;
+        return askForFeed(
+                consumer,
+                pattern,
+                number -> new ToGateway.CreateFeed(
+                        number, consumer, pattern, fromNow, loop.random().nextLong(least, 2 * least)),
+                start,
+                () -> new ConsumerExistsException(consumer));
+    }
+
+    /** Opens the feed, and creates its consumer if that is missing. It suits only a reader that keeps its position itself, or needs none. */
+    public CompletableFuture<FeedReader> openOrCreate(String consumer, String pattern, Feed.Start start) {
+        return create(consumer, pattern, start)
+                .exceptionallyCompose(failure -> failure.getCause() instanceof ConsumerExistsException
+                        ? open(consumer, pattern)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Version 10 has one request that both opens and creates, so there a look at the list comes first. The start is null for opening. */
+    private CompletableFuture<FeedReader> askForFeed(
+            String consumer,
+            String pattern,
+            IntFunction<ToGateway> request,
+            Feed.@Nullable Start start,
+            Supplier<HawserException> refusal) {
         if (Values.utf8(consumer).length + Values.utf8(pattern).length > MAX_TEXT_BYTES) {
             throw new HawserException("A consumer's name has at most 100 characters, and its pattern 200.");
         }
-        return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW))
-                .thenApply(reply -> new FeedReader(this, reply));
+        CompletableFuture<ToProcess.Consumers> answer = speaks.test(ToGateway.ResumeFeed.FIRST_VERSION)
+                ? ask(request)
+                : ask(ToGateway.ListConsumers::new).thenCompose(all -> {
+                    if (speaks.test(ToGateway.ResumeFeed.FIRST_VERSION)) {
+                        return ask(request);
+                    } else if (all.consumers().stream().anyMatch(each -> each.name().equals(consumer)) == (start != null)) {
+                        throw refusal.get();
+                    }
+                    return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW));
+                });
+        return answer.thenApply(reply -> {
+            if (reply.consumers().isEmpty()) {
+                throw refusal.get();
+            }
+            return new FeedReader(this, reply);
+        });
     }
 
     public CompletableFuture<List<FeedConsumer>> list() {

@@ -12,6 +12,9 @@ public interface RawSnapshot extends Snapshot {
      */
     ShareReader reader(String share);
 
+    /** Returns an object that all snapshots of one connection have in common, and no others. */
+    Object origin();
+
     @Override
     default ReadContext unchecked() {
         return new Unchecked(this);

@@ -23,20 +23,27 @@ import org.jspecify.annotations.Nullable;
 /** The open shares at one time. It points to no other view, so holding it pins one old copy and no chain. */
 public final class View implements RawSnapshot {
     private final Loop loop;
+    private final Object origin;
     private final Layout layout;
     private final @Nullable ShareCopy[] copies;
     private final Stamp stamp;
 
-    private View(Loop loop, Layout layout, @Nullable ShareCopy[] copies, Stamp stamp) {
+    private View(Loop loop, Object origin, Layout layout, @Nullable ShareCopy[] copies, Stamp stamp) {
         this.loop = loop;
+        this.origin = origin;
         this.layout = layout;
         this.copies = copies;
         this.stamp = stamp;
     }
 
+    @Override
+    public Object origin() {
+        return origin;
+    }
+
     static View empty(Loop loop) {
         var stamp = new Stamp(0, Moment.now(loop), Set.of());
-        return new View(loop, new Layout(List.of(), Map.of(), List.of()), new ShareCopy[0], stamp);
+        return new View(loop, new Object(), new Layout(List.of(), Map.of(), List.of()), new ShareCopy[0], stamp);
     }
 
     /** Returns a view of just these shares, which has only the names of those that are unavailable. */
@@ -53,7 +60,7 @@ public final class View implements RawSnapshot {
                 unavailable.add(share.handle);
             }
         }
-        return new View(loop, new Layout(handles, slots, unavailable), new ShareCopy[handles.size()], next)
+        return new View(loop, origin, new Layout(handles, slots, unavailable), new ShareCopy[handles.size()], next)
                 .updated(shares, next);
     }
 
@@ -65,7 +72,7 @@ public final class View implements RawSnapshot {
                 nextCopies[share.slot] = share.copy();
             }
         }
-        return new View(loop, layout, nextCopies, next);
+        return new View(loop, origin, layout, nextCopies, next);
     }
 
     View without(String share) {
@@ -73,14 +80,14 @@ public final class View implements RawSnapshot {
             List<ShareHandle> others = layout.unavailable.stream()
                     .filter(handle -> !handle.name().equals(share))
                     .toList();
-            return new View(loop, new Layout(layout.handles, layout.slots, others), copies, stamp);
+            return new View(loop, origin, new Layout(layout.handles, layout.slots, others), copies, stamp);
         }
         if (!holds(share)) {
             return this;
         }
         @Nullable ShareCopy[] remaining = copies.clone();
         remaining[slotOf(share)] = null;
-        return new View(loop, layout, remaining, stamp);
+        return new View(loop, origin, layout, remaining, stamp);
     }
 
     /** Returns a view of the same time that holds nothing. */

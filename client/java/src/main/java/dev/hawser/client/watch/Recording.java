@@ -43,6 +43,11 @@ final class Recording implements RawSnapshot {
     }
 
     @Override
+    public Object origin() {
+        return snapshot.origin();
+    }
+
+    @Override
     public boolean holds(String share) {
         return isNoting() ? note(share) == Standing.HELD : snapshot.holds(share);
     }

@@ -68,6 +68,8 @@ class CookbookTest {
     void feed() throws OutcomeUnknownException {
         hawser.run(tx -> yard.delete(tx, "A-12"));
 
+        hawser.createFeed("billing", "yard/*");
+
         Feed feed = hawser.feed("billing", "yard/*");
         FeedBatch batch;
         do {

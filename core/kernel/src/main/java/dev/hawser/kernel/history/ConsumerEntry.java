@@ -19,6 +19,9 @@ public record ConsumerEntry(
     /** The most that one identity may have, unless it is an admin. */
     public static final int MAX_COUNT_PER_OWNER = 100;
 
+    /** Serial numbers that clients draw lie from here to twice this: above any index of a log, and within JavaScript's integers. */
+    public static final long LEAST_DRAWN_SERIAL = 1L << 52;
+
     public ConsumerEntry at(HistoryPosition next) {
         return new ConsumerEntry(name, serial, pattern, owner, identity, next);
     }

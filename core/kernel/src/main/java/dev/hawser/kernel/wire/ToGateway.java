@@ -259,7 +259,35 @@ public sealed interface ToGateway extends Message {
         int request();
     }
 
-    /** Finds a consumer. A missing one is created, at the present or else at the oldest commit that is retained. */
+    /** Finds a consumer. The answer lists none if it is missing. */
+    record ResumeFeed(int request, String consumer, String pattern) implements ToGateway, FeedRequest {
+        public static final int FIRST_VERSION = 11;
+
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(87).writeVarint(request).writeString(consumer).writeString(pattern);
+        }
+    }
+
+    /**
+     * Creates a consumer, at the present or else at the oldest commit that is retained. The answer lists none if the name is taken.
+     *
+     * @param serial is drawn at random, so that a repeat of the request knows its own consumer
+     */
+    record CreateFeed(int request, String consumer, String pattern, boolean fromNow, long serial)
+            implements ToGateway, FeedRequest {
+        @Override
+        public void write(ByteWriter out) {
+            out.writeByte(88)
+                    .writeVarint(request)
+                    .writeString(consumer)
+                    .writeString(pattern)
+                    .writeBoolean(fromNow)
+                    .writeVarint(serial);
+        }
+    }
+
+    /** Is version 10's way to find a consumer. It creates a missing one, unless the cluster may have lost that. */
     record OpenFeed(int request, String consumer, String pattern, boolean fromNow) implements ToGateway, FeedRequest {
         @Override
         public void write(ByteWriter out) {
@@ -728,6 +756,8 @@ public sealed interface ToGateway extends Message {
             case 29 -> new Reopen(in.readInt(), in.readList(ByteReader::readInt), in.readList(ByteReader::readVarint));
             case 32 -> new Locate(in.readInt(), in.readString());
             case 80 -> new OpenFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean());
+            case 87 -> new ResumeFeed(in.readInt(), in.readString(), in.readString());
+            case 88 -> new CreateFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean(), in.readVarint());
             case 81 -> new ReadFeed(in.readInt(), in.readString(), HistoryPosition.read(in), in.readInt());
             case 82 -> new KeepPosition(in.readInt(), in.readString(), in.readVarint(), HistoryPosition.read(in));
             case 91 -> new Find(in.readInt(), in.readString(), Slice.of(in.readBytes()));

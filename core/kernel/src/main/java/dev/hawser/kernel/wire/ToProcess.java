@@ -466,7 +466,7 @@ public sealed interface ToProcess extends Message {
     /**
      * Answers a request about consumers, with those that it concerns, as they are afterwards.
      *
-     * @param time the present. In the answer to {@code OpenFeed}, no commit that was confirmed before that request has a later time
+     * @param time the present. When a feed is opened or created, no commit that was confirmed before that request has a later time
      */
     record Consumers(int request, long history, long time, List<ConsumerEntry> consumers, List<Long> lagsMicros)
             implements ToProcess {

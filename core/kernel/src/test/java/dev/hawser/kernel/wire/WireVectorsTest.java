@@ -128,6 +128,8 @@ class WireVectorsTest {
         messages.put("confirm", new ToGateway.Confirm(Slice.of(new byte[] {1, 2}), new ToGateway.Delete(9, 0, "a")));
         messages.put("listShares", new ToGateway.ListShares(2, "yard/"));
         messages.put("openFeed", new ToGateway.OpenFeed(2, "billing", "yard/*", true));
+        messages.put("resumeFeed", new ToGateway.ResumeFeed(2, "billing", "yard/*"));
+        messages.put("createFeed", new ToGateway.CreateFeed(2, "billing", "yard/*", true, 1L << 52));
         messages.put("readFeed", new ToGateway.ReadFeed(2, "yard/*", POSITION, 300));
         messages.put("keepPosition", new ToGateway.KeepPosition(2, "billing", 300, HistoryPosition.after(300)));
         messages.put("listConsumers", new ToGateway.ListConsumers(2));

@@ -1,5 +1,6 @@
 package dev.hawser.examples.mirror;
 
+import dev.hawser.ConsumerExistsException;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
@@ -32,7 +33,7 @@ public final class Mirror {
         try (Hawser hawser = Hawser.connect(arguments[0]);
                 Connection database = DriverManager.getConnection(arguments[1])) {
             database.setAutoCommit(false);
-            Feed feed = hawser.feed("mirror", "yard/*");
+            Feed feed = openFeed(hawser);
             feed.seek(loadPosition(database, feed.position()));
             while (true) {
                 String from = feed.position();
@@ -43,6 +44,15 @@ public final class Mirror {
                 // The cluster's warnings go by this.
                 feed.acknowledge(batch.position());
             }
+        }
+    }
+
+    /** The mirror may create its consumer at any start, since it goes by the position in its own database, and so meets any gap. */
+    private static Feed openFeed(Hawser hawser) {
+        try {
+            return hawser.createFeed("mirror", "yard/*");
+        } catch (ConsumerExistsException exists) {
+            return hawser.feed("mirror", "yard/*");
         }
     }
 

@@ -127,7 +127,7 @@ class MirrorTest {
     private static void startAmidAStay(Hawser planner) throws Exception {
         SharedMap<String, Mirror.Container> slots = planner.create("yard/old").map("slots", Mirror.Container.class);
         planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU9")));
-        planner.feed("mirror", "yard/*", Feed.Start.NOW);
+        planner.createFeed("mirror", "yard/*", Feed.Start.NOW);
         planner.run(tx -> slots.delete(tx, "a"));
         planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU9")));
         planner.delete("yard/old");

@@ -17,7 +17,9 @@ public record ConsumerChange(Kind kind, ConsumerEntry entry, boolean byAdmin) {
         KEEP_POSITION,
         REMOVE,
         /** Keeps the position only in place of a tentative one, so that all who open a new consumer get the same start. */
-        SETTLE_START
+        SETTLE_START,
+        /** Creates it with the entry's serial number, and not with the index in the log. It is written from version 11. */
+        CREATE_NUMBERED
     }
 
     public void write(ByteWriter out) {

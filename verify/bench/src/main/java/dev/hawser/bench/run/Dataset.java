@@ -146,7 +146,8 @@ public final class Dataset {
 
     /** Reads the workload's whole change feed, and counts the commits with the label. */
     long countInFeed(String label) {
-        Feed feed = hawser.feed("bench", workload.prefix() + "*");
+        hawser.removeConsumer("bench");
+        Feed feed = hawser.createFeed("bench", workload.prefix() + "*");
         long count = 0;
         FeedBatch batch;
         do {

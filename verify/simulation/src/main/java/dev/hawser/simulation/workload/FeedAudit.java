@@ -117,7 +117,7 @@ public final class FeedAudit {
         }
         SimulatedClient run = cluster.newClient(0);
         FeedReader feed = cluster.await(
-                run.hawser().feeds().open("told", "*", Feed.Start.NOW), CATCH_UP_MICROS, "the feed opens");
+                run.hawser().feeds().openOrCreate("told", "*", Feed.Start.NOW), CATCH_UP_MICROS, "the feed opens");
         feed.seek(reached);
         var told = new CompletableFuture<Void>();
         run.loop().execute(() -> readUntilTold(run, feed, told));
@@ -145,7 +145,7 @@ public final class FeedAudit {
 
     private void open(SimulatedClient run, String name) {
         String before = isLastRun ? "" : acknowledged;
-        whenAnswered(run, run.hawser().feeds().open(name, "*", Feed.Start.OLDEST), () -> open(run, name), feed -> {
+        whenAnswered(run, run.hawser().feeds().openOrCreate(name, "*", Feed.Start.OLDEST), () -> open(run, name), feed -> {
             Violation.require(
                     feed.position().compareTo(before) >= 0, () -> "the cluster has forgotten the position " + before);
             // A new consumer starts after the last gap. Its commits would not continue those that the mirror has.

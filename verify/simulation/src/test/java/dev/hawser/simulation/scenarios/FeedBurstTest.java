@@ -129,7 +129,7 @@ class FeedBurstTest {
     @Test
     void aHistoryThatHasNoRoomAndNoConsumerIsGivenUpAndCommitsGoOn() {
         var site = new Site(1, 1, 1);
-        FeedReader feed = site.story.await(site.client.hawser().feeds().open("billing", "*", Feed.Start.OLDEST));
+        FeedReader feed = site.story.await(site.client.hawser().feeds().create("billing", "*", Feed.Start.OLDEST));
         site.story.await(site.client.hawser().feeds().remove("billing"));
         long bytesBefore = site.store().liveBytes();
         site.store().disk().setCapacity(100 << 20);

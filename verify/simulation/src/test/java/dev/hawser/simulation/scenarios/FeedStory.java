@@ -120,7 +120,7 @@ abstract class FeedStory {
     }
 
     FeedReader open(SimulatedClient client, String consumer) {
-        return story.await(client.hawser().feeds().open(consumer, "share*", Feed.Start.OLDEST));
+        return story.await(client.hawser().feeds().openOrCreate(consumer, "share*", Feed.Start.OLDEST));
     }
 
     FeedBatch next(FeedReader feed) {

@@ -1,5 +1,9 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.client.feed.Feeds;
+import dev.hawser.NoSuchConsumerException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -350,8 +354,8 @@ class FeedTest extends FeedStory {
     }
 
     @ParameterizedTest
-    @CsvSource({"OLDEST, 5", "NOW, 0"})
-    void aConsumerThatARecoveryHasLostIsToldOfTheGap(Feed.Start start, int survivors) {
+    @CsvSource({"OLDEST, 1", "NOW, 0"})
+    void aConsumerThatARecoveryHasLostIsToldSo(Feed.Start start, int afterTheGap) {
         SimulatedClient client = story.connect();
         write(client, 5, 10);
         story.passMillis(2_000);
@@ -366,23 +370,16 @@ class FeedTest extends FeedStory {
         story.passMillis(500);
 
         assertThat(story.await(successor.hawser().feeds().list())).isEmpty();
-        FeedReader feed = story.await(successor.hawser().feeds().open("lost", "share*", start));
-        List<FeedCommit> given = new ArrayList<>();
-        var told = catchThrowableOfType(NotRetainedException.class, () -> {
-            given.addAll(next(feed).commits());
-            given.addAll(next(feed).commits());
-        });
-        assertThat(given).hasSize(survivors);
-        assertThat(told).isNotNull();
-        feed.seek(told.oldestPosition());
-        assertThat(next(feed).commits()).hasSize(1);
+        assertThatThrownBy(() -> story.await(successor.hawser().feeds().open("lost", "share*")))
+                .hasCauseInstanceOf(NoSuchConsumerException.class);
+        FeedReader feed = story.await(successor.hawser().feeds().create("lost", "share*", start));
+        assertThat(pages(feed, 2)).as("a new consumer starts after the gap").hasSize(afterTheGap);
         feed.seek(kept);
         assertThat(next(feed).commits()).hasSize(3);
         assertThatThrownBy(() -> next(feed)).isInstanceOf(NotRetainedException.class);
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-lost-consumer-starts-anew.md", withExceptions = AssertionError.class)
     void alsoIfItReturnsOnlyAfterTheGapHasExpired() {
         restartWith(new HistorySettings(Micros.ofSeconds(10), 1 << 30));
         SimulatedClient client = story.connect();
@@ -400,12 +397,14 @@ class FeedTest extends FeedStory {
             story.passMillis(1_000);
         }
 
-        FeedReader feed = open(successor, "lost");
-        assertThatThrownBy(() -> {
-                    next(feed);
-                    next(feed);
-                })
-                .isInstanceOf(NotRetainedException.class);
+        Feeds feeds = successor.hawser().feeds();
+        assertThatThrownBy(() -> story.await(feeds.open("lost", "share*")))
+                .hasCauseInstanceOf(NoSuchConsumerException.class);
+        assertThatThrownBy(() -> story.await(feeds.asker()
+                        .ask(number -> new ToGateway.OpenFeed(number, "lost", "share*", false), ToProcess.class)))
+                .as("nor does a client of 0.5.0 create it")
+                .hasMessageContaining("hawser consumers --create lost 'share*'");
+        assertThat(story.await(feeds.list())).isEmpty();
     }
 
     @Test
@@ -478,7 +477,7 @@ class FeedTest extends FeedStory {
     void aNewConsumerDoesNotStartAfterAHoleThatIsAboutToBeFilled() {
         SimulatedClient client = story.connect();
         Runnable fetch = leaveAHoleInEachStore(client);
-        var opening = client.hawser().feeds().open("billing", "share*", Feed.Start.OLDEST);
+        var opening = client.hawser().feeds().create("billing", "share*", Feed.Start.OLDEST);
         story.passMillis(500);
         fetch.run();
         story.passMillis(60_000);
@@ -497,7 +496,7 @@ class FeedTest extends FeedStory {
                 story.cluster, (to, message) -> to.server() == restarted && message instanceof ToServer.Alive);
         story.cluster.server(restarted).kill();
         story.cluster.server(restarted).start();
-        var opening = client.hawser().feeds().open("billing", "share*", Feed.Start.OLDEST);
+        var opening = client.hawser().feeds().create("billing", "share*", Feed.Start.OLDEST);
         story.passMillis(1_200);
         hear.run();
         fetch.run();
@@ -549,7 +548,7 @@ class FeedTest extends FeedStory {
         restartWith(new HistorySettings(Micros.ofSeconds(3_600), 4 << 20));
         SimulatedClient client = story.connect();
         write(client, 100, 50_000);
-        FeedReader feed = story.await(client.hawser().feeds().open("billing", "*", Feed.Start.NOW));
+        FeedReader feed = story.await(client.hawser().feeds().create("billing", "*", Feed.Start.NOW));
         write(client, 1, 10);
         story.passMillis(idleMillis);
 

@@ -110,7 +110,7 @@ class FullDisksTest extends FeedStory {
         story.cluster.stores().forEach(store -> store.disk().setCapacity(DISK_BYTES));
         for (int millis = 3_000; millis < 3_500; millis += 70) {
             story.passMillis(millis);
-            FeedReader feed = story.await(client.hawser().feeds().open("billing", "share*", start));
+            FeedReader feed = story.await(client.hawser().feeds().create("billing", "share*", start));
             List<String> confirmed = tryWriting(client, 4, 10);
             story.passMillis(3_000);
 
@@ -126,9 +126,9 @@ class FullDisksTest extends FeedStory {
         story.cluster.stores().forEach(store -> store.disk().setCapacity(DISK_BYTES));
         for (int millis = 3_000; millis < 3_500; millis += 130) {
             story.passMillis(millis);
-            var creation = first.hawser().feeds().open("billing", "share*", Feed.Start.NOW);
+            var creation = first.hawser().feeds().create("billing", "share*", Feed.Start.NOW);
             story.passMillis(30);
-            FeedReader feed = story.await(second.hawser().feeds().open("billing", "share*", Feed.Start.NOW));
+            FeedReader feed = story.await(second.hawser().feeds().openOrCreate("billing", "share*", Feed.Start.NOW));
             List<String> confirmed = tryWriting(second, 4, 10);
             story.passMillis(3_000);
 

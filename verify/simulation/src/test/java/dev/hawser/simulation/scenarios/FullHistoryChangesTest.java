@@ -45,7 +45,7 @@ class FullHistoryChangesTest extends FeedStory {
             write(client, "share" + (1 - first), 50, 5_000);
             story.passMillis(1_500);
             String consumer = "billing" + round;
-            story.await(client.hawser().feeds().open(consumer, "share*", Feed.Start.NOW));
+            story.await(client.hawser().feeds().create(consumer, "share*", Feed.Start.NOW));
             write(client, "share0", 10, 2_000);
             write(client, "share1", 10, 2_000);
 

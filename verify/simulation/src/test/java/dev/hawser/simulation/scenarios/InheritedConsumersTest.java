@@ -1,5 +1,9 @@
 package dev.hawser.simulation.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.NoSuchConsumerException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.client.feed.Feeds;
@@ -40,6 +44,12 @@ class InheritedConsumersTest extends FeedStory {
         assertThat(cluster.await(feeds.listForBackup(), patience, "it lists"))
                 .extracting(ConsumerEntry::owner)
                 .containsExactly(secret.ownerOf("ann"), 0L);
+
+        assertThatThrownBy(() -> cluster.await(feeds.open("newer", "yard"), patience, "it is refused"))
+                .as("a consumer that is newer than the backup")
+                .hasCauseInstanceOf(NoSuchConsumerException.class);
+        var asOf050 = feeds.asker().ask(number -> new ToGateway.OpenFeed(number, "newer", "yard", true), ToProcess.class);
+        assertThatThrownBy(() -> cluster.await(asOf050, patience, "it is refused")).hasMessageContaining("--create newer");
     }
 
     @Test

@@ -155,7 +155,7 @@ class KeptHistoryTest extends FeedStory {
         write(client, "share1", 150, 2_000);
         write(client, "share0", 60, 5_000);
         story.passMillis(1_500);
-        story.await(client.hawser().feeds().open("billing", "share*", Feed.Start.NOW));
+        story.await(client.hawser().feeds().create("billing", "share*", Feed.Start.NOW));
         write(client, "share1", 70, 2_000);
         var operator = new Operator(story);
         List<Integer> former = holdersOf(2);

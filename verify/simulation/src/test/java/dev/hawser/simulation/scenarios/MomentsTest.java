@@ -49,7 +49,7 @@ class MomentsTest extends FeedStory {
 
         for (String pattern : List.of("share0", "share1", "share*")) {
             List<FeedCommit> commits = readAll(
-                    story.await(client.hawser().feeds().open(pattern.replace('*', 's'), pattern, Feed.Start.OLDEST)));
+                    story.await(client.hawser().feeds().create(pattern.replace('*', 's'), pattern, Feed.Start.OLDEST)));
             assertThat(commits).isNotEmpty();
             for (FeedCommit commit : commits) {
                 judge(commit.timeOfDay().plusMillis(dice.pick(List.of(0, 0, 700, 9_000))), pattern, commits);

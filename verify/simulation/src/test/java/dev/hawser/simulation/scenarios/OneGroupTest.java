@@ -82,11 +82,11 @@ class OneGroupTest {
     @Test
     void norDoesItCallAPositionInTheSecondGroupLost() {
         SimulatedClient late = connectToAGatewayThatMissesTheGrowth();
-        FeedReader feed = end(crane.hawser().feeds().open("billing", "*", Feed.Start.NOW));
+        FeedReader feed = end(crane.hawser().feeds().create("billing", "*", Feed.Start.NOW));
         commit(connect(story.gateway(), "share1"), "share1");
         story.passMillis(2_000);
         FeedBatch batch = feed.take(end(feed.askForPage(HistoryPage.MAX_BYTES)));
-        FeedReader resumed = end(late.hawser().feeds().open("billing", "*", Feed.Start.NOW));
+        FeedReader resumed = end(late.hawser().feeds().open("billing", "*"));
         resumed.seek(batch.commits().get(0).position());
 
         String refusal = end(resumed.askForPage(HistoryPage.MAX_BYTES).handle((page, failure) -> "" + failure));

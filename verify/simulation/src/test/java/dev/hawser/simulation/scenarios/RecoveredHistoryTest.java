@@ -221,7 +221,7 @@ class RecoveredHistoryTest extends FeedStory {
             public <T> T await(Supplier<CompletableFuture<T>> question) {
                 return story.await(question.get());
             }
-        });
+        }, real.origin());
     }
 
     private Instant amidAPause() {

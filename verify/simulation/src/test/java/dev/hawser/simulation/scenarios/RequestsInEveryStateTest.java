@@ -180,7 +180,7 @@ class RequestsInEveryStateTest {
             public <T> T await(Supplier<CompletableFuture<T>> question) {
                 return story.await(question.get());
             }
-        });
+        }, own.origin());
 
         assertThat(HistorySearch.run(feeds, HistoryQuery.of("yard/open"))).hasSize(1);
     }

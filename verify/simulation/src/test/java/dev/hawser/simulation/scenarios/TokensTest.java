@@ -128,6 +128,8 @@ class TokensTest {
                 new Row(status, FORBIDDEN),
                 new Row(new ToGateway.Confirm(new Ticket(1, 1, time).encode(), status), FORBIDDEN),
                 new Row(new ToGateway.OpenFeed(1, "audit", SHARE, true), FORBIDDEN),
+                new Row(new ToGateway.ResumeFeed(1, "billing", SHARE), FORBIDDEN),
+                new Row(new ToGateway.CreateFeed(1, "audit", SHARE, true, ConsumerEntry.LEAST_DRAWN_SERIAL), FORBIDDEN),
                 new Row(new ToGateway.ReadFeed(1, SHARE, HistoryPosition.START, 1_000), FORBIDDEN),
                 new Row(new ToGateway.AskPresent(1, SHARE, 0), FORBIDDEN),
                 new Row(new ToGateway.KeepPosition(1, "billing", consumer, HistoryPosition.after(time)), FORBIDDEN),

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -57,7 +58,7 @@ class WholeHistoryTest extends FeedStory {
         SimulatedClient client = story.connect();
         Runnable fetch = leaveAHoleInEachStore(client);
         Runnable hear = deafenAFollower();
-        var opening = client.hawser().feeds().open("billing", "share*", Feed.Start.OLDEST);
+        var opening = client.hawser().feeds().create("billing", "share*", Feed.Start.OLDEST);
         story.passMillis(3_000);
         hear.run();
         fetch.run();
@@ -357,7 +358,7 @@ class WholeHistoryTest extends FeedStory {
         assertThat(cluster.status().problems()).singleElement().asString().contains("'billing' has missed commits");
         assertThat(cluster.await(feeds.list(), patience, "it lists"))
                 .allMatch(each -> each.identity().equals("ann"));
-        FeedReader feed = cluster.await(feeds.open("billing", "yard", Feed.Start.NOW), patience, "it opens");
+        FeedReader feed = cluster.await(feeds.create("billing", "yard", Feed.Start.NOW), patience, "it opens");
         Supplier<FeedBatch> next =
                 () -> feed.take(cluster.await(feed.askForPage(HistoryPage.MAX_BYTES), patience, "it reads"));
         feed.seek(catchThrowableOfType(NotRetainedException.class, next::get).oldestPosition());
@@ -370,14 +371,13 @@ class WholeHistoryTest extends FeedStory {
     }
 
     @Test
-    void thePositionAfterASeekToATimeIsRefusedAfterARollback() {
+    void thePositionAfterASeekToASnapshotIsRefusedAfterARollback() {
         assertThat(resumeAfterARollback(true)).hasStackTraceContaining("a history that this cluster has lost");
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-bare-time-outlives-a-rollback.md", withExceptions = AssertionError.class)
-    void aBareTimeIsRefusedAfterARollback() {
-        assertThat(resumeAfterARollback(false)).hasStackTraceContaining("a history that this cluster has lost");
+    void aSnapshotFromBeforeARollbackIsRefusedAfterIt() {
+        assertThat(resumeAfterARollback(false)).hasMessageContaining("of another connection");
     }
 
     @ParameterizedTest
@@ -447,8 +447,8 @@ class WholeHistoryTest extends FeedStory {
                 .toList();
         write(client, 2, 10);
         story.passMillis(10_000);
-        long time = client.hawser().snapshot().time();
-        feed.seekAfter(time);
+        Snapshot copied = client.hawser().snapshot();
+        feed.seekAfter(copied);
         String position = story.await(feed.namedPosition());
         write(client, 1, 10);
         story.passMillis(500);
@@ -464,12 +464,14 @@ class WholeHistoryTest extends FeedStory {
         write(later, 2, 10);
         story.passMillis(30_000);
         FeedReader resumed = open(later, "billing");
-        if (fromPosition) {
-            resumed.seek(position);
-        } else {
-            resumed.seekAfter(time);
-        }
-        return catchThrowable(() -> next(resumed));
+        return catchThrowable(() -> {
+            if (fromPosition) {
+                resumed.seek(position);
+            } else {
+                resumed.seekAfter(copied);
+            }
+            next(resumed);
+        });
     }
 
     private Runnable deafenAFollower() {

@@ -52,6 +52,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             listShares(ask);
         } else if (request instanceof ToGateway.OpenFeed open) {
             open(open, layout);
+        } else if (request instanceof ToGateway.ResumeFeed resume) {
+            resume(resume, layout);
+        } else if (request instanceof ToGateway.CreateFeed create) {
+            create(create, layout);
         } else if (request instanceof ToGateway.KeepPosition keep) {
             change(
                     ConsumerChange.Kind.KEEP_POSITION,
@@ -87,6 +91,12 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             return problemWithPattern(ask.pattern());
         } else if (request instanceof ToGateway.OpenFeed open) {
             return either(problemWithName(open.consumer()), problemWithPattern(open.pattern()));
+        } else if (request instanceof ToGateway.ResumeFeed resume) {
+            return either(problemWithName(resume.consumer()), problemWithPattern(resume.pattern()));
+        } else if (request instanceof ToGateway.CreateFeed create) {
+            return create.serial() / ConsumerEntry.LEAST_DRAWN_SERIAL == 1
+                    ? either(problemWithName(create.consumer()), problemWithPattern(create.pattern()))
+                    : new Problem(Problem.Code.INVALID, "a new consumer's serial number has exactly 53 bits");
         } else if (request instanceof ToGateway.KeepPosition keep) {
             return either(problemWithName(keep.consumer()), problemWithPosition(keep.position()));
         } else if (request instanceof ToGateway.RestoreConsumer restore) {
@@ -134,54 +144,116 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                 : null;
     }
 
-    private void open(ToGateway.OpenFeed open, Layout layout) {
-        List<Integer> groups = layout.dataGroups();
+    /** What the leaders have said of a consumer, and of the present. */
+    private record Sought(List<ConsumerEntry> found, long earliest, long latest) {}
+
+    private void seek(String consumer, Layout layout, Consumer<Sought> next) {
         Exchange.<ToHistory.Consumers>askEach(
-                groups, (group, result) -> askLeader(group, open.consumer(), null, result), answer.after(all -> {
-                    long latest = all.stream()
-                            .mapToLong(ToHistory.Consumers::highest)
-                            .max()
-                            .orElseThrow();
-                    Consumer<List<ConsumerEntry>> reply = settled -> replyToOpen(open, latest, settled);
-                    Answer<Long> createAfter = answer.after(time -> {
-                        HistoryPosition start = HistoryPosition.tentativelyAfter(time);
-                        change(
-                                ConsumerChange.Kind.CREATE,
-                                entry(open.consumer(), 0, open.pattern(), start),
-                                found -> settleStart(
-                                        kept -> kept.isTentative() || kept.equals(start),
-                                        layout,
-                                        found.consumers(),
-                                        reply));
-                    });
-                    if (!all.get(0).consumers().isEmpty()) {
-                        settleStart(
-                                HistoryPosition::isTentative, layout, all.get(0).consumers(), reply);
-                    } else if (open.fromNow()) {
-                        new Starts(exchange, layout)
-                                .ofPresentConsumer(
-                                        all.stream()
-                                                .mapToLong(ToHistory.Consumers::last)
-                                                .min()
-                                                .orElseThrow(),
-                                        createAfter);
-                    } else {
-                        new Starts(exchange, layout).ofOldestConsumer(createAfter);
-                    }
-                }));
+                layout.dataGroups(),
+                (group, result) -> askLeader(group, consumer, null, result),
+                answer.after(all -> next.accept(new Sought(
+                        all.get(0).consumers(),
+                        all.stream().mapToLong(ToHistory.Consumers::last).min().orElseThrow(),
+                        all.stream().mapToLong(ToHistory.Consumers::highest).max().orElseThrow()))));
+    }
+
+    private void resume(ToGateway.ResumeFeed resume, Layout layout) {
+        seek(
+                resume.consumer(),
+                layout,
+                sought -> giveFeed(resume, resume.pattern(), sought.latest(), layout, sought.found()));
+    }
+
+    private void create(ToGateway.CreateFeed create, Layout layout) {
+        if (exchange.catalog.clusterVersion() < ToGateway.ResumeFeed.FIRST_VERSION) {
+            fail(Problem.Code.UNAVAILABLE, "this gateway has not heard that the upgrade has ended");
+            return;
+        }
+        ConsumerEntry wanted = entry(create.consumer(), create.serial(), create.pattern(), HistoryPosition.START);
+        seek(create.consumer(), layout, sought -> {
+            Consumer<List<ConsumerEntry>> giveOwn = found -> giveFeed(
+                    create,
+                    create.pattern(),
+                    sought.latest(),
+                    layout,
+                    found.stream()
+                            .filter(kept -> kept.serial() == create.serial() || !mayUse(kept))
+                            .toList());
+            if (sought.found().isEmpty()) {
+                add(ConsumerChange.Kind.CREATE_NUMBERED, wanted, create.fromNow(), sought, layout, giveOwn);
+            } else {
+                giveOwn.accept(sought.found());
+            }
+        });
+    }
+
+    private void open(ToGateway.OpenFeed open, Layout layout) {
+        seek(open.consumer(), layout, sought -> {
+            Consumer<List<ConsumerEntry>> give = found -> giveFeed(open, open.pattern(), sought.latest(), layout, found);
+            if (!sought.found().isEmpty()) {
+                give.accept(sought.found());
+            } else if (exchange.catalog.outcomesFrom() > 0) {
+                fail(
+                        Problem.Code.INVALID,
+                        ("there is no consumer '%1$s'. This cluster was restored or has lost commits, so it may have lost that too. Once"
+                                        + " all servers run 0.6.0, create it with: hawser consumers --create %1$s '%2$s'")
+                                .formatted(open.consumer(), open.pattern()));
+            } else {
+                ConsumerEntry wanted = entry(open.consumer(), 0, open.pattern(), HistoryPosition.START);
+                add(ConsumerChange.Kind.CREATE, wanted, open.fromNow(), sought, layout, give);
+            }
+        });
+    }
+
+    /** Passes on whichever consumer then has the name. */
+    private void add(
+            ConsumerChange.Kind kind,
+            ConsumerEntry wanted,
+            boolean fromNow,
+            Sought sought,
+            Layout layout,
+            Consumer<List<ConsumerEntry>> next) {
+        Answer<Long> addAfter = answer.after(time -> change(kind, wanted.at(HistoryPosition.tentativelyAfter(time)), added -> {
+            if (added.consumers().isEmpty()) {
+                fail(
+                        Problem.Code.INVALID,
+                        "a cluster has at most %d consumers, and an identity %d. See 'hawser consumers', and remove some"
+                                .formatted(ConsumerEntry.MAX_COUNT, ConsumerEntry.MAX_COUNT_PER_OWNER));
+            } else {
+                next.accept(added.consumers());
+            }
+        }));
+        if (fromNow) {
+            addAfter.accept(sought.earliest());
+        } else {
+            new Starts(exchange, layout).ofOldestConsumer(addAfter);
+        }
+    }
+
+    private void giveFeed(
+            ToGateway.FeedRequest request, String pattern, long present, Layout layout, List<ConsumerEntry> found) {
+        if (found.isEmpty() || !mayUse(found.get(0))) {
+            reply(request, present, found);
+        } else if (!found.get(0).pattern().equals(pattern)) {
+            fail(
+                    Problem.Code.INVALID,
+                    "the consumer '%s' reads '%s', and its position holds only for that. Use another name, or remove it first"
+                            .formatted(found.get(0).name(), found.get(0).pattern()));
+        } else if (found.get(0).position().isTentative()) {
+            settleStart(found.get(0), layout, settled -> {
+                if (settled.isEmpty() || settled.get(0).serial() != found.get(0).serial()) {
+                    fail(Problem.Code.INVALID, "the consumer '%s' has been removed".formatted(found.get(0).name()));
+                } else {
+                    reply(request, present, settled);
+                }
+            });
+        } else {
+            reply(request, present, found);
+        }
     }
 
     /** Moves a new consumer past what full stores have dropped before they heard of it. Until that is done, no process may be given it. */
-    private void settleStart(
-            Predicate<HistoryPosition> isNew,
-            Layout layout,
-            List<ConsumerEntry> found,
-            Consumer<List<ConsumerEntry>> next) {
-        if (found.isEmpty() || !isNew.test(found.get(0).position())) {
-            next.accept(found);
-            return;
-        }
-        ConsumerEntry consumer = found.get(0);
+    private void settleStart(ConsumerEntry consumer, Layout layout, Consumer<List<ConsumerEntry>> next) {
         long time = consumer.position().time();
         new Starts(exchange, layout)
                 .ofKeptHistory(Answer.of(
@@ -208,14 +280,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
     private void settleAt(long time, ConsumerEntry consumer, Consumer<List<ConsumerEntry>> next) {
         HistoryPosition start =
                 HistoryPosition.after(Math.max(time, consumer.position().time()));
-        if (start.equals(consumer.position())) {
-            next.accept(List.of(consumer));
-            return;
-        }
         change(
-                consumer.position().isTentative()
-                        ? ConsumerChange.Kind.SETTLE_START
-                        : ConsumerChange.Kind.KEEP_POSITION,
+                ConsumerChange.Kind.SETTLE_START,
                 entry(consumer.name(), consumer.serial(), "", start),
                 moved -> next.accept(moved.consumers()));
     }
@@ -248,22 +314,6 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
         new Starts(exchange, directory.layout())
                 .ofOldestConsumer(answer.after(oldest ->
                         answer.accept(new ToProcess.NotRetained(read.request(), Math.max(oldest, restored)))));
-    }
-
-    private void replyToOpen(ToGateway.OpenFeed open, long time, List<ConsumerEntry> found) {
-        if (found.isEmpty()) {
-            fail(
-                    Problem.Code.INVALID,
-                    "a cluster has at most %d consumers, and an identity %d. See 'hawser consumers', and remove some"
-                            .formatted(ConsumerEntry.MAX_COUNT, ConsumerEntry.MAX_COUNT_PER_OWNER));
-        } else if (mayUse(found.get(0)) && !found.get(0).pattern().equals(open.pattern())) {
-            fail(
-                    Problem.Code.INVALID,
-                    "the consumer '%s' reads '%s', and its position holds only for that. Use another name, or remove it first"
-                            .formatted(open.consumer(), found.get(0).pattern()));
-        } else {
-            reply(open, time, found);
-        }
     }
 
     private void reply(ToGateway.FeedRequest request, long time, List<ConsumerEntry> found) {

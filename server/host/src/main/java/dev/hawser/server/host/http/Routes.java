@@ -87,6 +87,6 @@ record Routes(HawserClient hawser, Caller caller) {
         CompletableFuture<?> checked = position == null
                 ? CompletableFuture.completedFuture(true)
                 : hawser.feeds().checkPosition(position);
-        return checked.thenCompose(unused -> hawser.feeds().open(consumer, pattern, start));
+        return checked.thenCompose(unused -> hawser.feeds().openOrCreate(consumer, pattern, start));
     }
 }

@@ -17,13 +17,14 @@ public final class Consumers {
     public void apply(ConsumerChange change, long index) {
         ConsumerEntry asked = change.entry();
         ConsumerEntry kept = byName.get(asked.name());
-        if (change.kind() == ConsumerChange.Kind.CREATE) {
+        boolean isNumbered = change.kind() == ConsumerChange.Kind.CREATE_NUMBERED;
+        if (isNumbered || change.kind() == ConsumerChange.Kind.CREATE) {
             if (kept == null && hasRoomFor(change)) {
                 byName.put(
                         asked.name(),
                         new ConsumerEntry(
                                 asked.name(),
-                                index,
+                                isNumbered ? asked.serial() : index,
                                 asked.pattern(),
                                 asked.owner(),
                                 asked.identity(),
