@@ -18,6 +18,7 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +38,7 @@ class CreatingConsumersTest extends FeedStory {
         assertThat(calls)
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
                 .singleElement()
-                .satisfies(loser -> assertThatThrownBy(loser::join).hasCauseInstanceOf(ConsumerExistsException.class));
+                .satisfies(loser -> assertThatThrownBy(loser::join).hasMessageContaining(ConsumerExistsException.class.getName()));
     }
 
     @Test
@@ -70,17 +71,17 @@ class CreatingConsumersTest extends FeedStory {
     @Test
     void bothCallsKeepTheirMeaningsBeforeAnUpgradeHasEnded() {
         var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
-        cluster.servers().forEach(server -> server.install(new Versions(10, 10)));
+        cluster.servers().forEach(server -> { server.swapDisk(new SimulatedDisk(new Dice(1))); server.install(new Versions(10, 10)); server.start(); });
         cluster.awaitReady();
         assertThat(cluster.server(1).catalog().clusterVersion()).isEqualTo(10);
         long patience = Micros.ofSeconds(10);
         Feeds feeds = cluster.newClient(0).hawser().feeds();
 
         assertThatThrownBy(() -> cluster.await(feeds.open("billing", "*"), patience, "it is refused"))
-                .hasCauseInstanceOf(NoSuchConsumerException.class);
+                .hasMessageContaining(NoSuchConsumerException.class.getName());
         cluster.await(feeds.create("billing", "*", Feed.Start.NOW), patience, "it is created");
         cluster.await(feeds.open("billing", "*"), patience, "it opens");
         assertThatThrownBy(() -> cluster.await(feeds.create("billing", "*", Feed.Start.NOW), patience, "it is refused"))
-                .hasCauseInstanceOf(ConsumerExistsException.class);
+                .hasMessageContaining(ConsumerExistsException.class.getName());
     }
 }

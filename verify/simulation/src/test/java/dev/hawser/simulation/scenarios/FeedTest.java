@@ -371,7 +371,7 @@ class FeedTest extends FeedStory {
 
         assertThat(story.await(successor.hawser().feeds().list())).isEmpty();
         assertThatThrownBy(() -> story.await(successor.hawser().feeds().open("lost", "share*")))
-                .hasCauseInstanceOf(NoSuchConsumerException.class);
+                .hasMessageContaining(NoSuchConsumerException.class.getName());
         FeedReader feed = story.await(successor.hawser().feeds().create("lost", "share*", start));
         assertThat(pages(feed, 2)).as("a new consumer starts after the gap").hasSize(afterTheGap);
         feed.seek(kept);
@@ -399,7 +399,7 @@ class FeedTest extends FeedStory {
 
         Feeds feeds = successor.hawser().feeds();
         assertThatThrownBy(() -> story.await(feeds.open("lost", "share*")))
-                .hasCauseInstanceOf(NoSuchConsumerException.class);
+                .hasMessageContaining(NoSuchConsumerException.class.getName());
         assertThatThrownBy(() -> story.await(feeds.asker()
                         .ask(number -> new ToGateway.OpenFeed(number, "lost", "share*", false), ToProcess.class)))
                 .as("nor does a client of 0.5.0 create it")

@@ -47,7 +47,7 @@ class InheritedConsumersTest extends FeedStory {
 
         assertThatThrownBy(() -> cluster.await(feeds.open("newer", "yard"), patience, "it is refused"))
                 .as("a consumer that is newer than the backup")
-                .hasCauseInstanceOf(NoSuchConsumerException.class);
+                .hasMessageContaining(NoSuchConsumerException.class.getName());
         var asOf050 = feeds.asker().ask(number -> new ToGateway.OpenFeed(number, "newer", "yard", true), ToProcess.class);
         assertThatThrownBy(() -> cluster.await(asOf050, patience, "it is refused")).hasMessageContaining("--create newer");
     }

@@ -358,7 +358,7 @@ class WholeHistoryTest extends FeedStory {
         assertThat(cluster.status().problems()).singleElement().asString().contains("'billing' has missed commits");
         assertThat(cluster.await(feeds.list(), patience, "it lists"))
                 .allMatch(each -> each.identity().equals("ann"));
-        FeedReader feed = cluster.await(feeds.create("billing", "yard", Feed.Start.NOW), patience, "it opens");
+        FeedReader feed = cluster.await(feeds.open("billing", "yard"), patience, "it opens");
         Supplier<FeedBatch> next =
                 () -> feed.take(cluster.await(feed.askForPage(HistoryPage.MAX_BYTES), patience, "it reads"));
         feed.seek(catchThrowableOfType(NotRetainedException.class, next::get).oldestPosition());
