@@ -168,7 +168,7 @@ public record Directory(
                 indexes);
     }
 
-    Directory with(Releases next) {
+    public Directory with(Releases next) {
         return new Directory(
                 cluster,
                 secret,

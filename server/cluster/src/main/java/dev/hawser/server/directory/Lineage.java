@@ -11,11 +11,9 @@ import java.util.stream.Stream;
  *
  * @param history the cluster in which it began. Consumers' positions name that, so they hold and sort across recoveries
  * @param leaps the time at which each recovered cluster has started
- * @param verdicts what the recoveries have found. One of a cluster whose version was below 10 has left none
+ * @param verdicts what the recoveries have found. Releases up to 0.5.0 have left none if the version of the cluster was below 10
  */
 public record Lineage(long history, List<Long> leaps, List<Verdict> verdicts) {
-    static final int FIRST_VERSION_WITH_VERDICTS = 10;
-
     /**
      * How far a recovered cluster's time starts beyond the last that the folders know. Old servers that were not sealed may run on, and an
      * id that is born there must not pass for one whose outcome the new cluster would know.

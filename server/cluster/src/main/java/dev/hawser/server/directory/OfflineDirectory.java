@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ListedShare;
@@ -127,10 +128,8 @@ public final class OfflineDirectory implements SealedLog.Player {
         DirectoryState old = Objects.requireNonNull(state);
         Directory before = old.directory();
 
-        Lineage lineage = Lineage.of(before).recoveredAt(startTime);
-        if (before.releases().version() >= Lineage.FIRST_VERSION_WITH_VERDICTS) {
-            lineage = lineage.with(new Lineage.Verdict(startTime, completeThrough));
-        }
+        Lineage lineage =
+                Lineage.of(before).recoveredAt(startTime).with(new Lineage.Verdict(startTime, completeThrough));
         Succession succession;
         if (closedShares == null) {
             List<Long> predecessors = new ArrayList<>(List.of(before.cluster()));
@@ -160,8 +159,9 @@ public final class OfflineDirectory implements SealedLog.Player {
                 layout(before.layout(), founding, watermarks),
                 before.shares(),
                 before.readOnly(),
+                // No older release may serve it. To wait for every server's word would leave the newer checks of gaps off until then.
                 new Releases(
-                        before.releases().version(),
+                        Versions.CLUSTER.newest(),
                         List.of(),
                         before.releases().shortOwnersEnd()),
                 before.revocations(),

@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.kernel.wire.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.replication.log.Position;
@@ -27,13 +28,20 @@ class LineageTest {
     }
 
     @Test
-    void aDirectoryOfVersion9KeepsItsFormSoItsLossMayBeOfAnyTime() {
-        Directory old = FOUNDED.with(new Releases(9, List.of(), 0));
-        Directory lossy = recover(old, YEAR, 100);
+    void aClusterOfAnOlderVersionIsRecoveredAtThisReleasesAndSoKnowsItsLoss() {
+        Directory lossy = recover(FOUNDED.with(new Releases(8, List.of(), 0)), YEAR, 100);
 
-        assertThat(Lineage.of(lossy).verdicts()).isEmpty();
-        assertThat(endFor(50, lossy)).isGreaterThan(YEAR);
-        assertThat(endFor(50, recover(old, YEAR, NO_LOSS))).isEqualTo(50);
+        assertThat(lossy.releases().version()).isEqualTo(Versions.CLUSTER.newest());
+        assertThat(endFor(100, lossy)).isEqualTo(100);
+        assertThat(endFor(101, lossy)).isGreaterThan(YEAR);
+    }
+
+    @Test
+    void aLossOfWhichAnEarlierReleaseHasLeftNoVerdictMayBeOfAnyTime() {
+        var lineage = new Lineage(7, List.of(YEAR));
+
+        assertThat(lineage.pastPossibleLosses(50, YEAR)).isGreaterThan(YEAR);
+        assertThat(lineage.pastPossibleLosses(50, 0)).isEqualTo(50);
     }
 
     private static long endFor(long time, Directory directory) {

@@ -1,5 +1,8 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.server.directory.copy.DirectoryFile;
+import dev.hawser.server.directory.Releases;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -230,6 +233,22 @@ public final class SimulatedServer {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Has a server that has done nothing yet begin again with an older release, and any cluster that it has founded too. */
+    void startOverAt(int version) {
+        cutPower();
+        try {
+            Directory founded = new DirectoryFile(disk.mount(newProcess())).load();
+            swapDisk(new SimulatedDisk(new Dice(id())));
+            if (founded != null) {
+                new DirectoryFile(disk.mount(newProcess())).save(founded.with(new Releases(version, List.of(), 0)));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        install(new Versions(version, version));
+        start();
     }
 
     private void run(World world) {

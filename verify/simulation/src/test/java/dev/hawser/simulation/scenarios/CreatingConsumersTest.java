@@ -71,7 +71,7 @@ class CreatingConsumersTest extends FeedStory {
     @Test
     void bothCallsKeepTheirMeaningsBeforeAnUpgradeHasEnded() {
         var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
-        cluster.servers().forEach(server -> { server.swapDisk(new SimulatedDisk(new Dice(1))); server.install(new Versions(10, 10)); server.start(); });
+        cluster.startOverAt(10);
         cluster.awaitReady();
         assertThat(cluster.server(1).catalog().clusterVersion()).isEqualTo(10);
         long patience = Micros.ofSeconds(10);
