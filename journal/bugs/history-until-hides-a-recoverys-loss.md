@@ -18,8 +18,8 @@ That left out cluster times and positions, which the servers never saw as the en
 
 A cluster time as the end takes one more round trip, and needs the new command. A span that ends within a loss is read up to the gap before it fails.
 
-The directory of a cluster below version 10 has no room for the note. After such a recovery with a loss, every earlier cluster time meets the gap, and a time of day goes by the first fix alone.
+The directory of a cluster below version 10 has no room for the note. After such a recovery by 0.5.0 with a loss, every earlier cluster time meets the gap, and a time of day goes by the first fix alone.
 
-**Test.** In `RecoveredHistoryTest`, `aSpanThatEndsAmongTheLostCommitsMeetsTheGap` fails without the first fix. `soDoesOneThatEndsAtTheClusterTimeOfALostCommit` and `aTimeOfDayMeetsTheGapThoughTheGroupHasGoneOnAfterItsLoss` fail without the second. `LineageTest` has several recoveries, and version 9.
+**Test.** In `RecoveredHistoryTest`, `aSpanThatEndsAmongTheLostCommitsMeetsTheGap` fails without the first fix. `soDoesOneThatEndsAtTheClusterTimeOfALostCommit` and `aTimeOfDayMeetsTheGapThoughTheGroupHasGoneOnAfterItsLoss` fail without the second. `LineageTest` has several recoveries.
 
-**A gap that is still open.** The tester of this fix recovered folders of 0.4.0 and left one gateway unstarted, so the cluster kept to version 8. Both kinds of `--until` then ended with no error before a lost commit. That was one run without a control, and no test shows it.
+[A later page](a-recovered-cluster-keeps-an-old-version.md) has the gap that this left.

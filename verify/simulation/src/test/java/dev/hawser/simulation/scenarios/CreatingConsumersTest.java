@@ -69,6 +69,21 @@ class CreatingConsumersTest extends FeedStory {
     }
 
     @Test
+    void aRecoveredClusterHasThisReleasesVersionBeforeAllItsServersHaveStarted() {
+        story = new Scenario(Shape.plain(3, 3, 1), 1, 10);
+        story.passMillis(2_000);
+        installRecovery(story.cluster.servers());
+        story.cluster.servers().forEach(server -> server.install(Versions.CLUSTER));
+        List.of(story.cluster.server(1), story.cluster.server(2), story.gateway()).forEach(server -> server.start());
+        story.passMillis(10_000);
+
+        SimulatedClient client = story.connect("later");
+
+        assertThat(story.gateway().catalog().clusterVersion()).isEqualTo(Versions.CLUSTER.newest());
+        assertThat(story.await(client.hawser().adminAsync("chronicle", "{}"))).contains("later");
+    }
+
+    @Test
     void bothCallsKeepTheirMeaningsBeforeAnUpgradeHasEnded() {
         var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
         cluster.startOverAt(10);

@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
@@ -56,8 +57,15 @@ final class Scenario {
     }
 
     Scenario(Shape shape, long seed) {
+        this(shape, seed, Versions.CLUSTER.newest());
+    }
+
+    Scenario(Shape shape, long seed, int version) {
         var dice = new Dice(seed);
         cluster = new SimulatedCluster(shape, dice.fork(), new Timeline(null));
+        if (version < Versions.CLUSTER.newest()) {
+            cluster.startOverAt(version);
+        }
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
                 followersMayFeed |= message instanceof ToHub.Crowded;
