@@ -175,7 +175,7 @@ class RequestsInEveryStateTest {
         enter(State.DIRECTORY_DOWN);
         story.passMillis(3_000);
         Feeds own = client.hawser().feeds();
-        var feeds = new Feeds(own.loop(), own.asker(), own.fetcher(), new Feeds.Waiter() {
+        var feeds = new Feeds(own.loop(), own.asker(), own.fetcher(), own.speaks(), new Feeds.Waiter() {
             @Override
             public <T> T await(Supplier<CompletableFuture<T>> question) {
                 return story.await(question.get());
