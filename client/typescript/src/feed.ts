@@ -135,9 +135,13 @@ export class Feed implements AsyncIterable<FeedBatch> {
    */
   seekAfter(snapshot: Snapshot): Promise<string> {
     if (!(snapshot instanceof Snapshot))
-      throw new TypeError('Pass the snapshot itself, and not its time. To go on in a later process, store the position, and call seek.');
+      throw new TypeError(
+        'Pass the snapshot itself, and not its time. To go on in a later process, store the position, and call seek.',
+      );
     if (snapshot.origin !== this.#origin)
-      throw new RangeError("The snapshot is of another connection, whose times may mean other commits. Take it from the feed's own.");
+      throw new RangeError(
+        "The snapshot is of another connection, whose times may mean other commits. Take it from the feed's own.",
+      );
     this.seek(`${this.#cluster}-${endOfTime(snapshot.time)}`);
     const named = this.#name(this.#received);
     named.catch(() => {}); // A caller that stores no position need not wait for it.

@@ -84,14 +84,19 @@ export class Past {
     const start = from ? (from.laterAfter ?? from.time) : await this.#startBy(Infinity);
     if (start >= end) return;
     const consumers = [{ name: 'history', serial: 0, pattern, owner: 0n, identity: '', position: after(start) }];
-    const feed = new Feed(this.requests, this.deadlineMs, {
-      kind: 'consumers',
-      request: 0,
-      history,
-      lagsMicros: [0],
-      time: end,
-      consumers,
-    }, this.origin);
+    const feed = new Feed(
+      this.requests,
+      this.deadlineMs,
+      {
+        kind: 'consumers',
+        request: 0,
+        history,
+        lagsMicros: [0],
+        time: end,
+        consumers,
+      },
+      this.origin,
+    );
     const matches = (change: FeedChange) =>
       (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));
     const isInSpan = ({ time, timeOfDay }: FeedCommit) =>

@@ -88,7 +88,8 @@ export class Snapshot extends Handle implements ReadContext {
 
   /** @internal Returns the same shares without their objects. */
   emptied(): Snapshot {
-    this.#emptied ??= new Snapshot(this.origin, 
+    this.#emptied ??= new Snapshot(
+      this.origin,
       this.time,
       new Map(Array.from(this.copies, ([name, copy]) => [name, copy.emptied()])),
       this.freshAt,

@@ -137,11 +137,15 @@ class ChangesTest {
         assertThat(changes("all", "once").failed()).contains("hawser consumers --create all 'once'");
         assertThat(changes("new", "once", "--from-now").failed()).contains("--create new 'once' --from-now");
 
-        hawser("consumers", "-c", cluster.addresses(), "--create", "all", "once").succeeded();
-        hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once", "--from-now").succeeded();
+        hawser("consumers", "-c", cluster.addresses(), "--create", "all", "once")
+                .succeeded();
+        hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once", "--from-now")
+                .succeeded();
         writer.run(tx -> slots.put(tx, "second", 2));
 
-        assertThat(hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once").failed()).contains("exists already");
+        assertThat(hawser("consumers", "-c", cluster.addresses(), "--create", "new", "once")
+                        .failed())
+                .contains("exists already");
         assertThat(changes("all", "once").succeeded()).contains("first", "second");
         assertThat(changes("new", "once").succeeded()).contains("second").doesNotContain("first");
         writer.removeConsumer("all");

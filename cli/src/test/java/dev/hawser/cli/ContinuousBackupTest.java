@@ -106,7 +106,8 @@ class ContinuousBackupTest {
             hawser.createFeed("billing", "yard/*");
             hawser.createFeed("backup/20270109", "*");
             // Earlier builds gave the folder's consumer this name.
-            hawser.createFeed("backup/%08x".formatted(folder.toRealPath().toString().hashCode()), "*");
+            hawser.createFeed(
+                    "backup/%08x".formatted(folder.toRealPath().toString().hashCode()), "*");
             following(cluster, () -> {
                 awaitThePresent();
                 hawser.admin("revoke", Json.write(thief));

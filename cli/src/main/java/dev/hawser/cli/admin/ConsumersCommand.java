@@ -1,20 +1,21 @@
 package dev.hawser.cli.admin;
 
-import picocli.CommandLine.Parameters;
-import picocli.CommandLine.ArgGroup;
 import dev.hawser.Feed;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 @Command(
         name = "consumers",
         header = "List the consumers of the history, or create or remove one.",
-        description = "An admin sees all of them, and any other identity its own. Only the identity that creates a consumer, and admins, can use it.")
+        description =
+                "An admin sees all of them, and any other identity its own. Only the identity that creates a consumer, and admins, can use it.")
 public final class ConsumersCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
@@ -37,7 +38,8 @@ public final class ConsumersCommand extends PrintingCommand {
                 names = "--create",
                 required = true,
                 paramLabel = "NAME",
-                description = "Create this consumer, at the oldest commit that is retained. It fails if the name is taken.")
+                description =
+                        "Create this consumer, at the oldest commit that is retained. It fails if the name is taken.")
         String name = "";
 
         @Parameters(paramLabel = "PATTERN", description = "The shares that it reads, such as 'yard/*'.")
@@ -55,7 +57,8 @@ public final class ConsumersCommand extends PrintingCommand {
             if (creation != null) {
                 Feed feed = hawser.createFeed(
                         creation.name, creation.pattern, creation.fromNow ? Feed.Start.NOW : Feed.Start.OLDEST);
-                out().println("Created '%s', which starts after position %s.".formatted(creation.name, feed.position()));
+                out().println("Created '%s', which starts after position %s."
+                        .formatted(creation.name, feed.position()));
             } else if (toRemove == null) {
                 var table = new Table("CONSUMER", "PATTERN", "IDENTITY", "BEHIND BY", "POSITION");
                 hawser.consumers()

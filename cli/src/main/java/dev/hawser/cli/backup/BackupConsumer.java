@@ -40,7 +40,8 @@ final class BackupConsumer {
         // A copy of the folder has its id, and a folder on another machine may have its path.
         name = PREFIX + HexFormat.of().toHexDigits((path + folder.id()).hashCode());
         formerName = FORMER_PREFIX + HexFormat.of().toHexDigits(path.hashCode());
-        feed = Futures.await(folder.bases().isEmpty() ? feeds.openOrCreate(name, "*", Feed.Start.NOW) : feeds.open(name, "*"));
+        feed = Futures.await(
+                folder.bases().isEmpty() ? feeds.openOrCreate(name, "*", Feed.Start.NOW) : feeds.open(name, "*"));
         openedAt = Futures.await(feeds.present("*", ToGateway.AskPresent.TIMES_ONLY))
                 .earliest();
     }

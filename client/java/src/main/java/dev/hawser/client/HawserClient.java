@@ -83,7 +83,12 @@ public final class HawserClient implements Hawser {
         deadlineMicros = ClientSettings.toMicros(settings.deadline());
         engine = new Engine(settings, loop, dialer, mayBlock);
         feeds = new Feeds(
-                loop, engine.questions::ask, engine.questions.fetchSender(0), engine.connection::speaks, this::await, engine.views.latest().origin());
+                loop,
+                engine.questions::ask,
+                engine.questions.fetchSender(0),
+                engine.connection::speaks,
+                this::await,
+                engine.views.latest().origin());
         engine.inbox.post(engine.connection::start);
     }
 

@@ -209,9 +209,8 @@ class CrowdsTest {
         service.create("quiet").close();
         service.createFeed("waiting", "quiet", Feed.Start.NOW);
         connect(150);
-        List<Feed> feeds = callers.stream()
-                .map(caller -> caller.feed("waiting", "quiet"))
-                .toList();
+        List<Feed> feeds =
+                callers.stream().map(caller -> caller.feed("waiting", "quiet")).toList();
         List<CompletableFuture<Integer>> changes = feeds.stream()
                 .map(feed -> CompletableFuture.supplyAsync(
                         () -> changesOfNextCommit(feed), task -> new Thread(task).start()))

@@ -1,7 +1,5 @@
 package dev.hawser.launch;
 
-import dev.hawser.kernel.wire.ToGateway.CreateFeed;
-import dev.hawser.kernel.wire.ToGateway.ResumeFeed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -31,6 +29,7 @@ import dev.hawser.kernel.wire.ToGateway.AskTurnIfDenied;
 import dev.hawser.kernel.wire.ToGateway.Bookmarks;
 import dev.hawser.kernel.wire.ToGateway.Close;
 import dev.hawser.kernel.wire.ToGateway.Confirm;
+import dev.hawser.kernel.wire.ToGateway.CreateFeed;
 import dev.hawser.kernel.wire.ToGateway.Delete;
 import dev.hawser.kernel.wire.ToGateway.EndFilling;
 import dev.hawser.kernel.wire.ToGateway.EndTurn;
@@ -63,6 +62,7 @@ import dev.hawser.kernel.wire.ToGateway.Renew;
 import dev.hawser.kernel.wire.ToGateway.Reopen;
 import dev.hawser.kernel.wire.ToGateway.Resolve;
 import dev.hawser.kernel.wire.ToGateway.RestoreConsumer;
+import dev.hawser.kernel.wire.ToGateway.ResumeFeed;
 import dev.hawser.kernel.wire.ToGateway.SetAside;
 import dev.hawser.kernel.wire.ToGateway.Stay;
 import dev.hawser.kernel.wire.ToGateway.Submit;
@@ -177,7 +177,10 @@ final class LargestRequests {
                         ask -> new Confirm(new Ticket(1, 1, ask.time()).encode(), new Open(ask.number, NAMES, true))),
                 new Row(10, ToProcess.Consumers.class, ask -> new OpenFeed(ask.number, "audit", SHARE, false)),
                 new Row(10, ToProcess.Consumers.class, ask -> new ResumeFeed(ask.number, "audit", SHARE)),
-                new Row(10, ToProcess.Consumers.class, ask -> new CreateFeed(ask.number, "audit", SHARE, false, ConsumerEntry.LEAST_DRAWN_SERIAL)),
+                new Row(
+                        10,
+                        ToProcess.Consumers.class,
+                        ask -> new CreateFeed(ask.number, "audit", SHARE, false, ConsumerEntry.LEAST_DRAWN_SERIAL)),
                 new Row(
                         10,
                         ToProcess.FeedPage.class,

@@ -1,12 +1,11 @@
 package dev.hawser.client.feed;
 
-import java.util.Objects;
-import dev.hawser.client.raw.RawSnapshot;
-import dev.hawser.Snapshot;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
 import dev.hawser.NotRetainedException;
+import dev.hawser.Snapshot;
+import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
@@ -17,6 +16,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

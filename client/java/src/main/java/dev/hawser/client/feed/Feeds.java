@@ -1,11 +1,10 @@
 package dev.hawser.client.feed;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.NoSuchConsumerException;
 import dev.hawser.ConsumerExistsException;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.HawserException;
+import dev.hawser.NoSuchConsumerException;
 import dev.hawser.NotRetainedException;
 import dev.hawser.client.remote.Fetcher;
 import dev.hawser.kernel.history.ConsumerEntry;
@@ -27,6 +26,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Creates, opens, lists and removes consumers, and asks the other questions about the history. Any thread may call it. */
 public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate speaks, Waiter waiter, Object origin) {
@@ -92,7 +92,9 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate
                 : ask(ToGateway.ListConsumers::new).thenCompose(all -> {
                     if (speaks.test(ToGateway.ResumeFeed.FIRST_VERSION)) {
                         return ask(request);
-                    } else if (all.consumers().stream().anyMatch(each -> each.name().equals(consumer)) == (start != null)) {
+                    } else if (all.consumers().stream()
+                                    .anyMatch(each -> each.name().equals(consumer))
+                            == (start != null)) {
                         throw refusal.get();
                     }
                     return ask(number -> new ToGateway.OpenFeed(number, consumer, pattern, start == Feed.Start.NOW));

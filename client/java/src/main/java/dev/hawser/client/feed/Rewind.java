@@ -126,6 +126,11 @@ public final class Rewind implements ShareScan.Sink {
         }
         copies.keySet().removeAll(deleted);
         return new PastSnapshot(
-                time, copies, List.copyOf(deleted), feeds.loop(), feeds.loop().nowMicros() - (present - time), feeds.origin());
+                time,
+                copies,
+                List.copyOf(deleted),
+                feeds.loop(),
+                feeds.loop().nowMicros() - (present - time),
+                feeds.origin());
     }
 }

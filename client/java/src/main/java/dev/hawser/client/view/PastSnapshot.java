@@ -19,7 +19,12 @@ import java.util.Map;
  * @param atMicros what the loop's clock would have said at that time
  */
 public record PastSnapshot(
-        long time, Map<String, ShareCopy> copies, List<String> unavailableShares, Loop loop, long atMicros, Object origin)
+        long time,
+        Map<String, ShareCopy> copies,
+        List<String> unavailableShares,
+        Loop loop,
+        long atMicros,
+        Object origin)
         implements RawSnapshot {
     @Override
     public Duration age() {

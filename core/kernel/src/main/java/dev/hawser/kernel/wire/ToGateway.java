@@ -757,7 +757,8 @@ public sealed interface ToGateway extends Message {
             case 32 -> new Locate(in.readInt(), in.readString());
             case 80 -> new OpenFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean());
             case 87 -> new ResumeFeed(in.readInt(), in.readString(), in.readString());
-            case 88 -> new CreateFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean(), in.readVarint());
+            case 88 ->
+                new CreateFeed(in.readInt(), in.readString(), in.readString(), in.readBoolean(), in.readVarint());
             case 81 -> new ReadFeed(in.readInt(), in.readString(), HistoryPosition.read(in), in.readInt());
             case 82 -> new KeepPosition(in.readInt(), in.readString(), in.readVarint(), HistoryPosition.read(in));
             case 91 -> new Find(in.readInt(), in.readString(), Slice.of(in.readBytes()));

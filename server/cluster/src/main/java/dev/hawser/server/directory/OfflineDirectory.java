@@ -1,9 +1,9 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.wire.Versions;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.log.Position;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.server.shares.IdRanges;
@@ -159,11 +159,10 @@ public final class OfflineDirectory implements SealedLog.Player {
                 layout(before.layout(), founding, watermarks),
                 before.shares(),
                 before.readOnly(),
-                // No older release may serve it. To wait for every server's word would leave the newer checks of gaps off until then.
+                // No older release may serve it. To wait for every server's word would leave the newer checks of gaps
+                // off until then.
                 new Releases(
-                        Versions.CLUSTER.newest(),
-                        List.of(),
-                        before.releases().shortOwnersEnd()),
+                        Versions.CLUSTER.newest(), List.of(), before.releases().shortOwnersEnd()),
                 before.revocations(),
                 // A group may enforce an index whose order the directory has lost.
                 new Indexes(

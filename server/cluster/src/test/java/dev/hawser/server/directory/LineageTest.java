@@ -1,8 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.wire.Versions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.shares.IdRanges;
 import java.util.List;

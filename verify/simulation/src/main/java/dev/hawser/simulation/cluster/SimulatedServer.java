@@ -1,8 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.server.directory.copy.DirectoryFile;
-import dev.hawser.server.directory.Releases;
-import dev.hawser.server.directory.Directory;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -15,8 +12,11 @@ import dev.hawser.server.World;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Releases;
+import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;

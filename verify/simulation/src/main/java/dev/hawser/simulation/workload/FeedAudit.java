@@ -145,22 +145,25 @@ public final class FeedAudit {
 
     private void open(SimulatedClient run, String name) {
         String before = isLastRun ? "" : acknowledged;
-        whenAnswered(run, run.hawser().feeds().openOrCreate(name, "*", Feed.Start.OLDEST), () -> open(run, name), feed -> {
-            Violation.require(
-                    feed.position().compareTo(before) >= 0, () -> "the cluster has forgotten the position " + before);
-            // A new consumer starts after the last gap. Its commits would not continue those that the mirror has.
-            Violation.require(
-                    !isLastRun || reached.isEmpty() || feed.position().compareTo(reached) <= 0,
-                    () -> "the history has a gap: it was read up to " + reached + ", and is whole only after "
-                            + feed.position());
-            if (!isLastRun && !reached.isEmpty() && dice.chance(0.5)) {
-                feed.seek(
-                        byPosition.isEmpty() || dice.chance(0.5)
-                                ? reached
-                                : dice.pick(List.copyOf(byPosition.keySet())));
-            }
-            read(run, feed);
-        });
+        whenAnswered(
+                run, run.hawser().feeds().openOrCreate(name, "*", Feed.Start.OLDEST), () -> open(run, name), feed -> {
+                    Violation.require(
+                            feed.position().compareTo(before) >= 0,
+                            () -> "the cluster has forgotten the position " + before);
+                    // A new consumer starts after the last gap. Its commits would not continue those that the mirror
+                    // has.
+                    Violation.require(
+                            !isLastRun || reached.isEmpty() || feed.position().compareTo(reached) <= 0,
+                            () -> "the history has a gap: it was read up to " + reached + ", and is whole only after "
+                                    + feed.position());
+                    if (!isLastRun && !reached.isEmpty() && dice.chance(0.5)) {
+                        feed.seek(
+                                byPosition.isEmpty() || dice.chance(0.5)
+                                        ? reached
+                                        : dice.pick(List.copyOf(byPosition.keySet())));
+                    }
+                    read(run, feed);
+                });
     }
 
     private void read(SimulatedClient run, FeedReader feed) {

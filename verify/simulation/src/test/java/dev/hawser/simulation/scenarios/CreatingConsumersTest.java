@@ -18,7 +18,6 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
-import dev.hawser.simulation.world.SimulatedDisk;
 import dev.hawser.simulation.world.Timeline;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +37,8 @@ class CreatingConsumersTest extends FeedStory {
         assertThat(calls)
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
                 .singleElement()
-                .satisfies(loser -> assertThatThrownBy(loser::join).hasMessageContaining(ConsumerExistsException.class.getName()));
+                .satisfies(loser ->
+                        assertThatThrownBy(loser::join).hasMessageContaining(ConsumerExistsException.class.getName()));
     }
 
     @Test
@@ -46,7 +46,8 @@ class CreatingConsumersTest extends FeedStory {
         Feeds feeds = story.connect().hawser().feeds();
         Runnable mend = Wiretap.lose(
                 story.cluster,
-                (to, message) -> message instanceof ToHistory.Consumers told && !told.consumers().isEmpty());
+                (to, message) -> message instanceof ToHistory.Consumers told
+                        && !told.consumers().isEmpty());
         var creation = feeds.create("billing", "share*", Feed.Start.NOW);
         story.passMillis(300);
         story.gateway().kill();
@@ -74,7 +75,8 @@ class CreatingConsumersTest extends FeedStory {
         story.passMillis(2_000);
         installRecovery(story.cluster.servers());
         story.cluster.servers().forEach(server -> server.install(Versions.CLUSTER));
-        List.of(story.cluster.server(1), story.cluster.server(2), story.gateway()).forEach(server -> server.start());
+        List.of(story.cluster.server(1), story.cluster.server(2), story.gateway())
+                .forEach(server -> server.start());
         story.passMillis(10_000);
 
         SimulatedClient client = story.connect("later");

@@ -1,9 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.client.feed.Feeds;
-import dev.hawser.NoSuchConsumerException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -11,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedCommit;
+import dev.hawser.NoSuchConsumerException;
 import dev.hawser.NotRetainedException;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
@@ -18,11 +15,14 @@ import dev.hawser.client.backup.IncrementReader;
 import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.Values;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
@@ -35,7 +35,6 @@ import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,7 +43,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A consumer misses nothing that is retained, and is told of all that is not. */
 class FeedTest extends FeedStory {

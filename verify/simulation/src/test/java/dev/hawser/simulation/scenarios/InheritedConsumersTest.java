@@ -1,15 +1,15 @@
 package dev.hawser.simulation.scenarios;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.hawser.kernel.wire.ToProcess;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.NoSuchConsumerException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.NoSuchConsumerException;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Secret;
@@ -48,8 +48,10 @@ class InheritedConsumersTest extends FeedStory {
         assertThatThrownBy(() -> cluster.await(feeds.open("newer", "yard"), patience, "it is refused"))
                 .as("a consumer that is newer than the backup")
                 .hasMessageContaining(NoSuchConsumerException.class.getName());
-        var asOf050 = feeds.asker().ask(number -> new ToGateway.OpenFeed(number, "newer", "yard", true), ToProcess.class);
-        assertThatThrownBy(() -> cluster.await(asOf050, patience, "it is refused")).hasMessageContaining("--create newer");
+        var asOf050 =
+                feeds.asker().ask(number -> new ToGateway.OpenFeed(number, "newer", "yard", true), ToProcess.class);
+        assertThatThrownBy(() -> cluster.await(asOf050, patience, "it is refused"))
+                .hasMessageContaining("--create newer");
     }
 
     @Test

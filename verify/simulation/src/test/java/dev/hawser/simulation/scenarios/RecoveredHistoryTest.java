@@ -216,12 +216,18 @@ class RecoveredHistoryTest extends FeedStory {
         story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
         story.passMillis(5_000);
         Feeds real = withTrueClock(story.connect()).hawser().feeds();
-        return new Feeds(real.loop(), real.asker(), real.fetcher(), real.speaks(), new Feeds.Waiter() {
-            @Override
-            public <T> T await(Supplier<CompletableFuture<T>> question) {
-                return story.await(question.get());
-            }
-        }, real.origin());
+        return new Feeds(
+                real.loop(),
+                real.asker(),
+                real.fetcher(),
+                real.speaks(),
+                new Feeds.Waiter() {
+                    @Override
+                    public <T> T await(Supplier<CompletableFuture<T>> question) {
+                        return story.await(question.get());
+                    }
+                },
+                real.origin());
     }
 
     private Instant amidAPause() {

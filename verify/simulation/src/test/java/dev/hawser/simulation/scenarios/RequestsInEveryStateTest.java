@@ -175,12 +175,18 @@ class RequestsInEveryStateTest {
         enter(State.DIRECTORY_DOWN);
         story.passMillis(3_000);
         Feeds own = client.hawser().feeds();
-        var feeds = new Feeds(own.loop(), own.asker(), own.fetcher(), own.speaks(), new Feeds.Waiter() {
-            @Override
-            public <T> T await(Supplier<CompletableFuture<T>> question) {
-                return story.await(question.get());
-            }
-        }, own.origin());
+        var feeds = new Feeds(
+                own.loop(),
+                own.asker(),
+                own.fetcher(),
+                own.speaks(),
+                new Feeds.Waiter() {
+                    @Override
+                    public <T> T await(Supplier<CompletableFuture<T>> question) {
+                        return story.await(question.get());
+                    }
+                },
+                own.origin());
 
         assertThat(HistorySearch.run(feeds, HistoryQuery.of("yard/open"))).hasSize(1);
     }

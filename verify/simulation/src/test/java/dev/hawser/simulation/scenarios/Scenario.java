@@ -1,10 +1,10 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.kernel.wire.Versions;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;

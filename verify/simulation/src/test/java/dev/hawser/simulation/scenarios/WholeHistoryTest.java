@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.Snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -13,6 +12,7 @@ import dev.hawser.FeedCommit;
 import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.MomentSearch;
@@ -48,7 +48,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Readers and the status agree on where the history is whole. A gap is an error, and a hole that can be mended is waited for. */
 class WholeHistoryTest extends FeedStory {

@@ -20,7 +20,6 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -154,7 +153,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                 answer.after(all -> next.accept(new Sought(
                         all.get(0).consumers(),
                         all.stream().mapToLong(ToHistory.Consumers::last).min().orElseThrow(),
-                        all.stream().mapToLong(ToHistory.Consumers::highest).max().orElseThrow()))));
+                        all.stream()
+                                .mapToLong(ToHistory.Consumers::highest)
+                                .max()
+                                .orElseThrow()))));
     }
 
     private void resume(ToGateway.ResumeFeed resume, Layout layout) {
@@ -189,7 +191,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
 
     private void open(ToGateway.OpenFeed open, Layout layout) {
         seek(open.consumer(), layout, sought -> {
-            Consumer<List<ConsumerEntry>> give = found -> giveFeed(open, open.pattern(), sought.latest(), layout, found);
+            Consumer<List<ConsumerEntry>> give =
+                    found -> giveFeed(open, open.pattern(), sought.latest(), layout, found);
             if (!sought.found().isEmpty()) {
                 give.accept(sought.found());
             } else if (exchange.catalog.outcomesFrom() > 0) {
@@ -213,16 +216,17 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             Sought sought,
             Layout layout,
             Consumer<List<ConsumerEntry>> next) {
-        Answer<Long> addAfter = answer.after(time -> change(kind, wanted.at(HistoryPosition.tentativelyAfter(time)), added -> {
-            if (added.consumers().isEmpty()) {
-                fail(
-                        Problem.Code.INVALID,
-                        "a cluster has at most %d consumers, and an identity %d. See 'hawser consumers', and remove some"
-                                .formatted(ConsumerEntry.MAX_COUNT, ConsumerEntry.MAX_COUNT_PER_OWNER));
-            } else {
-                next.accept(added.consumers());
-            }
-        }));
+        Answer<Long> addAfter =
+                answer.after(time -> change(kind, wanted.at(HistoryPosition.tentativelyAfter(time)), added -> {
+                    if (added.consumers().isEmpty()) {
+                        fail(
+                                Problem.Code.INVALID,
+                                "a cluster has at most %d consumers, and an identity %d. See 'hawser consumers', and remove some"
+                                        .formatted(ConsumerEntry.MAX_COUNT, ConsumerEntry.MAX_COUNT_PER_OWNER));
+                    } else {
+                        next.accept(added.consumers());
+                    }
+                }));
         if (fromNow) {
             addAfter.accept(sought.earliest());
         } else {
@@ -242,7 +246,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
         } else if (found.get(0).position().isTentative()) {
             settleStart(found.get(0), layout, settled -> {
                 if (settled.isEmpty() || settled.get(0).serial() != found.get(0).serial()) {
-                    fail(Problem.Code.INVALID, "the consumer '%s' has been removed".formatted(found.get(0).name()));
+                    fail(
+                            Problem.Code.INVALID,
+                            "the consumer '%s' has been removed"
+                                    .formatted(found.get(0).name()));
                 } else {
                     reply(request, present, settled);
                 }

@@ -2,10 +2,8 @@ package dev.hawser.server.gateway.history;
 
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Layout;
-import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.peers.GroupCoverage;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
