@@ -25,7 +25,7 @@ export class LocalShare {
   }
 
   #snapshotOf(tree: Tree): Snapshot {
-    return new Snapshot(0, new Map([['yard', new ShareCopy(1, this.#identity, tree)]]), new Moment());
+    return new Snapshot(Symbol(), 0, new Map([['yard', new ShareCopy(1, this.#identity, tree)]]), new Moment());
   }
 }
 

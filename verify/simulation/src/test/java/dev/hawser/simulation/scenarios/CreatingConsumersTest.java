@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.simulation.cluster.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -73,10 +74,10 @@ class CreatingConsumersTest extends FeedStory {
     void aRecoveredClusterHasThisReleasesVersionBeforeAllItsServersHaveStarted() {
         story = new Scenario(Shape.plain(3, 3, 1), 1, 10);
         story.passMillis(2_000);
-        installRecovery(story.cluster.servers());
         story.cluster.servers().forEach(server -> server.install(Versions.CLUSTER));
-        List.of(story.cluster.server(1), story.cluster.server(2), story.gateway())
-                .forEach(server -> server.start());
+        installRecovery(story.cluster.servers());
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.server(3).kill();
         story.passMillis(10_000);
 
         SimulatedClient client = story.connect("later");
