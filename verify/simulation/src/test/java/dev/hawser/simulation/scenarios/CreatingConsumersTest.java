@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.simulation.cluster.SimulatedServer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Timeline;
