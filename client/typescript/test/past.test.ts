@@ -16,7 +16,7 @@ function scripted(found: object, records: Uint8Array = new Uint8Array()) {
     const through = { commit: endOfTime(900), part: LAST_PART };
     return { kind: 'feedPage', through, names: new Map(), records };
   };
-  return { past: new Past({ ask } as unknown as Requests, 1000, 'yard/*'), readAfter };
+  return { past: new Past({ ask } as unknown as Requests, 1000, 'yard/*', Symbol()), readAfter };
 }
 
 test('a cluster time before the start of the history is refused, though the feed reaches back further', async () => {

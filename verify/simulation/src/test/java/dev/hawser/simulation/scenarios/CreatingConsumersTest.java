@@ -77,12 +77,13 @@ class CreatingConsumersTest extends FeedStory {
         story.cluster.servers().forEach(server -> server.install(Versions.CLUSTER));
         installRecovery(story.cluster.servers());
         story.cluster.servers().forEach(SimulatedServer::start);
-        story.cluster.server(3).kill();
+        story.gateway().kill();
         story.passMillis(10_000);
+        assertThat(story.cluster.server(1).catalog().clusterVersion()).isEqualTo(Versions.CLUSTER.newest());
 
+        story.gateway().start();
+        story.cluster.awaitReady();
         SimulatedClient client = story.connect("later");
-
-        assertThat(story.gateway().catalog().clusterVersion()).isEqualTo(Versions.CLUSTER.newest());
         assertThat(story.await(client.hawser().adminAsync("chronicle", "{}"))).contains("later");
     }
 
