@@ -140,7 +140,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
 | [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
 | [A backup has the indexes of a later moment](a-backup-has-the-indexes-of-a-later-moment.md) | none | wrong answer | fixed |
-| [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | partly fixed |
+| [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
 | [A body read half of its own update](a-body-reads-half-of-its-own-update.md) | a tester | wrong answer | fixed |
@@ -176,7 +176,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
 | [After a recovery with a loss, the feed skips a deleted share's commits](a-lossy-recovery-hides-a-deleted-shares-commits.md) | a-lossy-recovery-hides-a-deleted-shares-commits | wrong answer | fixed |
 | [After a recovery that loses a move, a unique index lets duplicates in](a-lossy-recovery-splits-a-unique-index.md) | none | wrong answer | fixed |
-| [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | partly fixed |
+| [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | fixed |
 | [During a merge, a consumer is told of a loss that did not happen](a-merge-tells-a-consumer-of-a-loss.md) | none | wrong answer | fixed |
 | [A misspelt or renamed field reads as missing in TypeScript](a-misspelt-typescript-field-reads-as-missing.md) | none | wrong answer | fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
@@ -194,6 +194,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
 | [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
+| [A recovered cluster keeps an old version, and `history --until` hides its loss](a-recovered-cluster-keeps-an-old-version.md) | history-until-hides-a-loss-before-the-switch | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
