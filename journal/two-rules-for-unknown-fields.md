@@ -43,9 +43,26 @@ A blind delete must not remove a field that arrives after its snapshot.
 | A guard on each key, judged on the present object. | It halves the largest transaction and repeats the tree for each key. If client and leader ever disagreed about an object, the body would run again for ever. |
 | One guard for each collection, judged only on objects that were written since the snapshot. | Chosen. The client has judged the snapshot, so a denial always shows the next run something new. |
 
-A tree that knows too little only acts as a read. So every hard case takes that way out: records as keys of a nested map, two types for one collection in one transaction, a tree that is too large or broken, and a value that is nested too deeply.
+A tree that knows too little only acts as a read. So every hard case takes that way out: records as keys of a nested map, two types for one collection in one transaction, a tree that is too large or broken, a value that is nested too deeply, and more than 8 MiB of later objects in one share.
 The put of a flat record still sends `Replace` alone, since an attempt with any guard leaves the leader's fastest path. A blind delete of a record does leave it.
+
+The guard assumes that the client has seen everything up to its snapshot. A commit in doubt breaks that, since it can be settled at an earlier time. We saw this only when building the TypeScript client's half. A blind removal of such a key now reads it.
+
+## What it costs
+
+These are nanoseconds in the body for each write, in transactions of 2,000 on a busy machine with one server. Each is the range of three alternating runs, and each run gives its best of 60 rounds.
+
+| Write | 0.5.0 | Now | Why |
+|---|---|---|---|
+| Read and put a record | 913 to 1,022 | 913 to 934 | |
+| Put a nested record | 1,337 to 1,457 | 1,316 to 1,386 | |
+| Delete a record | 199 to 214 | 415 to 425 | It looks at the object. |
+| Overwrite a record | 326 to 365 | 704 to 759 | Likewise. |
+| Put a plain value | 193 to 208 | 484 to 492 | Likewise, in case a record is there. |
+| Update | 1,592 to 1,763 | 1,857 to 1,874 | |
+| Update, with a constructor that checks | 2,008 to 2,174 | 2,734 to 2,765 | It is [tried first](changed-records.md). |
 
 ## How it was tested
 
 `NoFieldIsRemovedTest` loads an old program's classes anew every six edits, so that it often has met nothing, and lets a new program write between a snapshot and its commit. Of 720 edits about 220 are refused, 70 of them only in such a race.
+It fails without either rule, and without the leader's guard. A run of 9,000 edits passed.

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * has made the attempt wait.
  */
 final class UnknownFields {
+    /** A small attempt can name a whole share. Beyond this much, a later write conflicts as if its key had been read. */
+    private static final long MAX_SEARCHED_BYTES = 8L * Fields.MAX_OBJECT_BYTES;
+
     private UnknownFields() {}
 
     /** Returns a key at which the part would remove what its program does not know, or null. */
@@ -46,6 +49,7 @@ final class UnknownFields {
             }
         }
         // The keys of one collection are neighbours, so each tree is decoded once.
+        long searchedBytes = 0;
         Key decodedFor = Key.EMPTY;
         KnownFields known = KnownFields.ofRecord();
         for (Map.Entry<Key, List<Write>> entry : raced.entrySet()) {
@@ -59,7 +63,8 @@ final class UnknownFields {
                 decodedFor = collection.prefix();
                 known = KnownFields.decode(tree);
             }
-            if (removesAny(entry.getValue(), known.outsideIn(object)) || mayRound(entry.getValue(), object)) {
+            searchedBytes += object.length;
+            if (searchedBytes > MAX_SEARCHED_BYTES || removesAny(entry.getValue(), known.outsideIn(object)) || mayRound(entry.getValue(), object)) {
                 return entry.getKey();
             }
         }

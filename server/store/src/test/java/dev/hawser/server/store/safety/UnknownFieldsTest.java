@@ -3,6 +3,8 @@ package dev.hawser.server.store.safety;
 import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -117,6 +119,22 @@ class UnknownFieldsTest {
             deep = record("inner", deep);
         }
         assertThat(passesAfter(Fields.of("inner", deep), KNOWN, DELETE)).isFalse();
+    }
+
+    @Test
+    void soDoLaterObjectsThatAreTooLargeToSearch() {
+        var group = new ScriptedGroup();
+        List<Key> keys = IntStream.range(0, 10).mapToObj(i -> BOXES.keyOf("A-" + i)).toList();
+        Object[] deletes = Stream.<Object>concat(Stream.of(KNOWN), keys.stream().map(Change.Delete::new)).toArray();
+        Attempt blind = group.attempt(deletes);
+        byte[] large = Fields.of("notes", Tag.BYTES.with(new byte[1_000_000]));
+        keys.forEach(key -> group.commit(group.attempt(new Change.Put(key, large))));
+
+        group.commit(blind);
+        assertThat(group.state().share(SHARE).objectAt(KEY)).isNotNull();
+
+        group.commit(group.attempt(deletes));
+        assertThat(group.state().share(SHARE).objectAt(KEY)).isNull();
     }
 
     private static byte[] record(String name, byte[] value) {
