@@ -58,3 +58,15 @@ The names, for comparison with the release 0.3.0:
 The changed tests were read against 0.3.0, and every removed test's name is listed above. The removed ones of `VersionsTest` were judged by subject, not line by line. Each demanded a merge or a guess, and its replacement demands a refusal or the same result by an allowed way.
 
 `model.test.ts` is weaker in one way: it accepts any refusal of an old program's script that builds a record, with no bound on how many. `RandomEditsTest` and the plain tests of identities demand the commits. No test raced a removal under one key with a copy under another, which [hid a loss](../bugs/an-unread-original-gains-a-field.md).
+
+## In 0.6.0
+
+[Two rules](../two-rules-for-unknown-fields.md) replaced identities and traces, so older bug pages name some tests that are gone.
+
+| Test | Change |
+|---|---|
+| Tests in `UnknownFieldsTest`, `VersionsTest`, `FirstUnknownFieldTest`, `EveryPathTest`, `KotlinTest`, `RemoteShareTest` and `UnknownFieldsRaceTest` in which a built record took its original's fields | They demand a refusal and an unchanged object, or the same result by `Records.with`. |
+| Tests of what an identity settles, and of which values are traced | Deleted with those mechanisms. Every built record is now refused in their place. |
+| Tests that a nested or sealed put reads its key | They demand that it is blind, and that a field which arrives meanwhile is kept. |
+| `RandomEditsTest` | Its half with identities is gone. It accepts any refusal of a removal, so `NoFieldIsRemovedTest` now checks which edits must never be refused. |
+| Tests that made an unreadable object by `update` | They demand that this throws, and use a laxer record. |
