@@ -64,7 +64,9 @@ final class UnknownFields {
                 known = KnownFields.decode(tree);
             }
             searchedBytes += object.length;
-            if (searchedBytes > MAX_SEARCHED_BYTES || removesAny(entry.getValue(), known.outsideIn(object)) || mayRound(entry.getValue(), object)) {
+            if (searchedBytes > MAX_SEARCHED_BYTES
+                    || removesAny(entry.getValue(), known.outsideIn(object))
+                    || mayRound(entry.getValue(), object)) {
                 return entry.getKey();
             }
         }

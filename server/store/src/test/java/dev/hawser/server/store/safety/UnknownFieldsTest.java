@@ -3,8 +3,6 @@ package dev.hawser.server.store.safety;
 import static dev.hawser.server.store.safety.ScriptedGroup.SHARE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
@@ -19,6 +17,8 @@ import dev.hawser.kernel.values.Values;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A blind write that names the fields which it knows removes no other that arrives after its snapshot. */
@@ -124,8 +124,10 @@ class UnknownFieldsTest {
     @Test
     void soDoLaterObjectsThatAreTooLargeToSearch() {
         var group = new ScriptedGroup();
-        List<Key> keys = IntStream.range(0, 10).mapToObj(i -> BOXES.keyOf("A-" + i)).toList();
-        Object[] deletes = Stream.<Object>concat(Stream.of(KNOWN), keys.stream().map(Change.Delete::new)).toArray();
+        List<Key> keys =
+                IntStream.range(0, 10).mapToObj(i -> BOXES.keyOf("A-" + i)).toList();
+        Object[] deletes = Stream.<Object>concat(Stream.of(KNOWN), keys.stream().map(Change.Delete::new))
+                .toArray();
         Attempt blind = group.attempt(deletes);
         byte[] large = Fields.of("notes", Tag.BYTES.with(new byte[1_000_000]));
         keys.forEach(key -> group.commit(group.attempt(new Change.Put(key, large))));
