@@ -1,5 +1,7 @@
 # Unknown fields in TypeScript
 
+This decision was replaced in 0.6.0 by [shapes and two rules](shapes-and-two-rules-in-typescript.md).
+
 ## The problem
 
 `put` merged an object that the program had built into whatever was under its key, and replaced with one that it had read. A `WeakMap` told the two apart. So the meaning of a write hung on identity: two containers that were swapped through Vue's proxies got each other's fields, and a deleted field came back. For arrays, a search for each stored element's "heir" guessed what was a copy of what. It had been patched three times. A `structuredClone` also turned an `Instant` into a record, after which Java could not list the map.
