@@ -10,6 +10,7 @@ Imports and restores wrote objects in the order of their keys, and cut them into
 | An application's element in a list that has been begun | It stays, and the rest is inserted around it | Stopping would leave `--keep-existing` with half of the file and exit 0 |
 | A list in a whole restore | In the order of its keys, as before | Nobody can see the cluster until the restore has ended |
 
+[Closed shares](closed-shares.md) have since replaced the loading of lists and queues in pieces. Until then:
 `ShareLoader` has the one switch over the kinds of collection. `ShareLoaderTest` loses each transaction of a load in turn, and writes just before each.
 
 By its items alone, an interrupted import cannot be told from the finished import of a shorter file. So it [leaves a note](bugs/an-append-keeps-an-import-from-finishing.md) in the share until a large list or queue is whole.

@@ -16,6 +16,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** The feed and `hawser get` show the note, which only a list or queue of over 256 KB gets. It stays if the import is never finished.
 
-**Test.** `ShareLoaderTest.aSecondLoadFinishesAQueueBeforeWhatWasAppendedMeanwhile` and the seeded `loadsThatAreStoppedBesideApplicationsEndWithTheFileAndAllThatWasAdded`, which failed before the fix, and `anotherFileDoesNotFinishAnInterruptedQueue`.
+**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+
+**Test.** `ImporterTest.afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing`.
 
 **Review** of the argument that the note must not expire, by a reader who did not write it. It holds. A run that resumes `import --overwrite` and one that means to replace the list have the same file, options and data, and either may come at any time. Taking the first for the second deletes confirmed appends. Taking the second for the first deletes nothing, and one more run mends it. The price is that such a run reports success while the list has more than the file's items.

@@ -12,4 +12,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** An export of only some shares reads its scratch file once more, and twice more if it has a dead reference to another. It fails if referenced shares that were never written go at each of 20 moments.
 
-**Test.** `BulkCopiesTest.anExportShowsAReferenceAsItWasAtItsMoment`, which failed before the fix. `ShareLoaderTest.anExportHasNoDeadReferenceToAShareThatGoesJustAfterItsMoment` covers the time before the question.
+**Test.** `BulkCopiesTest.anExportShowsAReferenceAsItWasAtItsMoment`, which failed before the fix. `ImporterTest.anExportHasNoDeadReferenceToAShareThatGoesJustAfterItsMoment` covers the time before the question.

@@ -12,4 +12,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** A true duplicate is reported only at the end. The entries that change places must fit into one commit.
 
-**Test.** `BulkCopiesTest.anImportSwapsTheValuesOfAUniqueIndexAcrossItsTransactions`, which failed before the fix.
+**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+
+**Test.** `BulkCopiesTest.anImportSwapsTheValuesOfAUniqueIndex`.

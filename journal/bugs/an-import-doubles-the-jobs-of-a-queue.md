@@ -12,4 +12,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **What we tried first.** A queue counted as unfinished only if none of the file's missing values had been appended. That still [merged queues](an-import-merges-two-queues-that-begin-alike.md).
 
-**Test.** `ShareLoaderTest.aFileThatHasTheAppendedJobsDoublesNone`.
+**Test.** `ImporterTest.aFileThatHasTheAppendedJobsDoublesNone`.

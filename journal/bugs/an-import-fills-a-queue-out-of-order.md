@@ -12,4 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** A queue of over 256 KB is written by one transaction after another.
 
-**Test.** `ShareLoaderTest.aLoadThatLosesAnyTransactionLeavesTheBeginningOfAQueue`, which failed before the fix.
+**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+
+**Test.** `ImporterTest.afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing`.

@@ -12,4 +12,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** The bug of the interrupted import was open again, until a note in the share replaced the guess.
 
-**Test.** `ShareLoaderTest.twoQueuesThatBeginAlikeAreNotMerged`.
+**Test.** `ImporterTest.twoQueuesThatBeginAlikeAreNotMerged`.

@@ -12,4 +12,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cost.** One more read for an entry that has got the file's value meanwhile.
 
-**Test.** `ShareLoaderTest.anEqualValueThatIsLeasedMeanwhileCountsAsAnother`, which failed before the fix.
+**Test.** `ImporterTest.anEqualValueThatIsLeasedMeanwhileCountsAsAnother`, which failed before the fix.

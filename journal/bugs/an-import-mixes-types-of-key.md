@@ -12,4 +12,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** None.
 
-**Test.** `ShareLoaderTest.aKeyOfAnotherTypeThatComesMeanwhileStopsTheLoad`, which failed before the fix.
+**Test.** `ImporterTest.aKeyOfAnotherTypeThatComesMeanwhileStopsTheLoad`, which failed before the fix.

@@ -12,4 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** A list of over 256 KB is written by one transaction after another.
 
-**Test.** `ShareLoaderTest.aLoadThatLosesAnyTransactionLeavesASoundListThatASecondFinishes` and `anOverwriteThatLosesAnyTransactionLeavesASoundList`, which failed before the fix.
+**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+
+**Test.** `ImporterTest.afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing`.

@@ -12,4 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** The slower of two imports of one file fails if workers have already taken the jobs that it was about to write. It used to add them again.
 
-**Test.** `ShareLoaderTest.aLoadThatWasOvertakenAddsNothing`, which failed before the fix.
+**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+
+**Test.** `ImporterTest.aRunThatWasOvertakenAddsNothing`.

@@ -5,3 +5,13 @@
 `ImportExportTest.theDecimalMarkMakesNumbersOfWhatHadStayedText` demanded that `--decimal-mark` alone replaces a map's text, which [was a bug](../bugs/decimal-mark-turns-a-maps-text-into-numbers.md). It now demands that the first run names `--type`, and the same number with that option.
 
 The row with `12,19` and `24,512` in `CsvTest.aTableThatLeavesNoDoubtNeedsNoOption` demanded [a guess](../bugs/a-comma-in-one-column-shrinks-the-numbers-of-another.md). It has moved to `aDoubtIsNamedWithTheOptionThatSettlesIt`, with the same values.
+
+## With closed shares
+
+[The new rules](../closed-shares.md) refuse what several tests demanded.
+
+- `ShareLoaderTest` became `ImporterTest`. Its tests of a list or a queue that is loaded in pieces beside applications are gone, as that state no longer exists. In their place, each transaction is lost before and after its commit, and each share must be closed, untouched or whole. `anExportOfAnInterruptedLoadHasOnlyItsData` is gone, as such a share cannot be exported.
+- `BulkCopiesTest.aFewSwapsMayBeSpreadOverMoreThanACommitHolds` is gone, with what it tested. `aRestoreFillsUpAQueueUnderAnyPattern` demanded that a restore revives a job, and now demands that a second run doubles none.
+- Tests that restored into an open share now demand the refusal, or give `--as`. `RecoverTest` compares the copy object by object. `aShareIsRestoredWhileAnotherGroupIsDown` begins its restore before the group goes down, to place the share, so it is weaker: only the second run and the reopening meet the outage.
+- Tests that repeat an import give `--again`, and those that read restored shares reopen them first.
+- `CsvTest` reads the plan in place of the old description, and checks for every table that the plan gives the same entries.

@@ -1,5 +1,7 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.transfer.DiscardCommand;
+import dev.hawser.cli.transfer.ReopenSharesCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -68,6 +70,8 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             ExportCommand.class,
             ImportCommand.class,
+            ReopenSharesCommand.class,
+            DiscardCommand.class,
             RecoverCommand.class,
             GetCommand.class,
             WatchCommand.class,

@@ -1,6 +1,7 @@
 package dev.hawser.cli;
 
 import static dev.hawser.cli.Ran.hawser;
+import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
@@ -104,15 +105,14 @@ class BulkCopiesTest {
         hawser.run(tx -> cranes.delete(tx, "c1"));
 
         run("import", lines).succeeded();
-        run("restore", backup, "--shares", "fenced").succeeded();
         hawser.open("fenced");
         assertThat(former.isHeld(hawser.snapshot())).isFalse();
         assertThat(cranes.get(hawser.snapshot(), "c1")).isEqualTo("Ann");
 
         hawser.run(tx -> cranes.delete(tx, "c1"));
         Lease<String> present = acquire(cranes, "Bo");
-        run("import", lines, "--overwrite").succeeded();
-        run("restore", backup, "--shares", "fenced").succeeded();
+        run("import", lines, "--overwrite", "--again").succeeded();
+        assertThat(run("restore", backup, "--shares", "fenced").failed()).contains("is in use");
         hawser.open("fenced");
         assertThat(former.isHeld(hawser.snapshot())).isFalse();
         assertThat(present.isHeld(hawser.snapshot())).isTrue();
@@ -147,12 +147,12 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
 
         hawser.delete("loaded");
-        run("restore", backup, "--shares", "loaded").succeeded();
+        restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "loaded");
         assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
         hawser.delete("loaded");
         run("import", lines).succeeded();
         assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
-        assertThat(run("import", lines).succeeded()).doesNotContain("left out");
+        assertThat(run("import", lines, "--again").succeeded()).doesNotContain("left out");
 
         hawser.delete("loaded");
         Files.writeString(lines, before.replace("86400000", "2000"));
@@ -187,15 +187,15 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         String before = run("export", "dead/*").succeeded();
 
-        run("restore", backup, "--shares", "dead/*").succeeded();
+        restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "dead/*", "--as", "undead/*");
+        assertThat(run("export", "undead/*").succeeded()).containsOnlyOnce("deleted");
         try (var other = TestCluster.start(1)) {
             Hawser there = other.connect();
             // Its next shares then get the generation of the one that was deleted.
             while (generationOf(there.create("spare")) < generationOf(hawser.open("dead/yard"))) {
                 there.delete("spare");
             }
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "dead/*")
-                    .succeeded();
+            restoreAndReopen(other.addresses(), backup, "--shares", "dead/*");
 
             assertThat(hawser("export", "-c", other.addresses(), "dead/*").succeeded())
                     .isEqualTo(before)
@@ -219,8 +219,7 @@ class BulkCopiesTest {
                             .failed())
                     .contains("'live/call'", "--references");
             assertThat(there.list("live/yard")).isEmpty();
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "live/yard", "--references", "dead")
-                    .succeeded();
+            restoreAndReopen(other.addresses(), backup, "--shares", "live/yard", "--references", "dead");
 
             SharedMap<String, Slot> slots = there.open("live/yard").map("slots", Slot.class);
             assertThat(there.fetchAsync(now -> String.valueOf(
@@ -236,8 +235,7 @@ class BulkCopiesTest {
         chargeTwoDeletedCalls("apart/restored");
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(1)) {
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "apart/restored")
-                    .succeeded();
+            restoreAndReopen(other.addresses(), backup, "--shares", "apart/restored");
 
             assertThat(hawser("export", "-c", other.addresses(), "apart/restored")
                             .succeeded())
@@ -275,8 +273,7 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(1)) {
             for (String share : List.of("steps/call", "steps/yard")) {
-                hawser("restore", "-c", other.addresses(), backup, "--shares", share, "--references", "inherited")
-                        .succeeded();
+                restoreAndReopen(other.addresses(), backup, "--shares", share, "--references", "inherited");
             }
             Hawser there = other.connect();
             do {
@@ -301,6 +298,7 @@ class BulkCopiesTest {
                 hawser("restore", "-c", other.addresses(), backup, "--shares", share, "--references", "by-name")
                         .succeeded();
             }
+            hawser("reopen", "-c", other.addresses(), "*").succeeded();
 
             assertThat(hawser("export", "-c", other.addresses(), "*").succeeded())
                     .isEqualTo(run("export", "named/*").succeeded());
@@ -318,25 +316,19 @@ class BulkCopiesTest {
                     """);
             hawser("import", "-c", first.addresses(), lines).succeeded();
             hawser("backup", "-c", first.addresses(), backup).succeeded();
-            hawser("restore", "-c", first.addresses(), backup, "--shares", "yard", "--as", "copy")
-                    .succeeded();
+            restoreAndReopen(first.addresses(), backup, "--shares", "yard", "--as", "copy");
             hawser("restore", "-c", successor.addresses(), backup).succeeded();
             successor.connect().delete("goes");
             successor.connect().create("goes");
             successor.connect().delete("gone");
 
-            hawser(
-                            "restore",
-                            "-c",
-                            successor.addresses(),
-                            backup,
+            restoreAndReopen(successor.addresses(), backup,
                             "--shares",
                             "yard",
                             "--as",
                             "copy",
                             "--references",
-                            "inherited")
-                    .succeeded();
+                            "inherited");
 
             assertThat(hawser("export", "-c", successor.addresses(), "copy")
                             .succeeded()
@@ -413,7 +405,7 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         hawser.delete("crane");
 
-        run("restore", backup, "--shares", "crane").succeeded();
+        restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "crane");
 
         SharedQueue<String> jobs = hawser.open("crane").queue("jobs", String.class);
         hawser.run(tx -> jobs.append(tx, "third"));
@@ -421,21 +413,17 @@ class BulkCopiesTest {
     }
 
     @Test
-    void aRestoreFillsUpAQueueUnderAnyPattern() throws Exception {
+    void aRestoreIsRepeatedUnderAnyPatternAndDoublesNoJob() throws Exception {
         refer("again/a", "slot", "again/a");
         SharedQueue<String> first = hawser.create("again/b").queue("jobs", String.class);
         hawser.run(tx -> Stream.of("1", "2", "3").forEach(job -> first.append(tx, job)));
         run("backup", backup).succeeded();
         run("restore", backup, "--shares", "again/*", "--as", "copy/*").succeeded();
+        assertThat(run("restore", backup, "--shares", "again/a", "--as", "copy/b").failed()).contains("another restore");
 
-        for (String name : List.of("again/b", "copy/b")) {
-            SharedQueue<String> jobs = hawser.open(name).queue("jobs", String.class);
-            hawser.run(jobs::discard);
-            run("restore", backup, "--shares", "again/b", "--as", name).succeeded();
+        restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "again/b", "--as", "copy/b");
 
-            hawser.open(name);
-            assertThat(jobs.values(hawser.snapshot())).containsExactly("1", "2", "3");
-        }
+        assertThat(hawser.open("copy/b").queue("jobs", String.class).values(hawser.snapshot())).containsExactly("1", "2", "3");
     }
 
     @Test
@@ -444,7 +432,7 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3))) {
             Hawser there = other.connect();
-            there.create("lone");
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "lone").succeeded();
             hawser("move", "-c", other.addresses(), "lone", 1).succeeded();
             var groups =
                     Json.read(there.admin("status", "{}"), ClusterStatus.class).groups();
@@ -459,8 +447,7 @@ class BulkCopiesTest {
                     {"share":"lone","collection":"more","key":1,"value":{"$ref":{"share":"lone","collection":"c","key":1}}}
                     """);
 
-            hawser("restore", "-c", other.address(needed), backup, "--shares", "lone")
-                    .succeeded();
+            restoreAndReopen(other.address(needed), backup, "--shares", "lone");
             hawser("import", "-c", other.address(needed), lines).succeeded();
         }
     }
@@ -480,7 +467,7 @@ class BulkCopiesTest {
     }
 
     @Test
-    void anImportSwapsTheValuesOfAUniqueIndexAcrossItsTransactions() throws Exception {
+    void anImportSwapsTheValuesOfAUniqueIndex() throws Exception {
         int count = 30;
         String padding = "x".repeat(90_000);
         SharedMap<Integer, Box> boxes = hawser.create("swap").map("boxes", Integer.class, Box.class);
@@ -501,34 +488,6 @@ class BulkCopiesTest {
         Files.write(lines, List.of(boxLine(0, 1, "")));
         assertThat(run("import", lines, "--overwrite").failed()).contains("unique index");
         hawser.delete("swap");
-    }
-
-    @Test
-    void aFewSwapsMayBeSpreadOverMoreThanACommitHolds() throws Exception {
-        int count = 560;
-        String padding = "x".repeat(90_000);
-        SharedMap<Integer, Box> boxes = hawser.create("spread").map("boxes", Integer.class, Box.class);
-        hawser.run(tx -> IntStream.range(0, count).forEach(n -> boxes.put(tx, n, new Box(n, ""))));
-        run("index", "create", "--unique", "spread", "spread", "boxes", "number")
-                .succeeded();
-        List<Box> wanted = IntStream.range(0, count)
-                .mapToObj(n -> n % 4 == 0 ? new Box((n + count / 2) % count, "") : new Box(n, padding))
-                .toList();
-        Files.write(
-                lines,
-                IntStream.range(0, count)
-                        .mapToObj(n -> boxLine(
-                                        n, wanted.get(n).number(), wanted.get(n).padding())
-                                .replace("swap", "spread"))
-                        .toList());
-        try {
-            run("import", lines, "--overwrite").succeeded();
-
-            hawser.open("spread");
-            assertThat(boxes.values(hawser.snapshot())).containsExactlyElementsOf(wanted);
-        } finally {
-            hawser.delete("spread");
-        }
     }
 
     private static String boxLine(int key, int number, String padding) {

@@ -1,6 +1,7 @@
 package dev.hawser.cli;
 
 import static dev.hawser.cli.Ran.hawser;
+import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -164,6 +165,7 @@ class ContinuousBackupTest {
                                 .succeeded())
                         .contains("2 objects in 2 shares");
             }
+            hawser("reopen", "-c", cluster.addresses(), "old/*").succeeded();
 
             SharedMap<String, String> restored = hawser.open("old/call").map("boxes", String.class);
             Slot slot = slotIn(hawser, "old/yard");
@@ -187,6 +189,7 @@ class ContinuousBackupTest {
                 hawser("restore", "-c", other.addresses(), folder, "--shares", pattern, "--references", "by-name")
                         .succeeded();
             }
+            hawser("reopen", "-c", other.addresses(), "*").succeeded();
 
             assertThat(hawser("export", "-c", other.addresses(), "yard/*")
                             .succeeded()
@@ -290,8 +293,7 @@ class ContinuousBackupTest {
             await(() -> put(cluster, "instead") > baseTime);
             following(cluster, () -> await(() -> Files.exists(folder.resolve("00000002.log"))));
 
-            hawser("restore", "-c", cluster.addresses(), folder, "--shares", "yard", "--as", "copy")
-                    .succeeded();
+            restoreAndReopen(cluster.addresses(), folder, "--shares", "yard", "--as", "copy");
             assertThat(hawser("export", "-c", cluster.addresses(), "copy").succeeded())
                     .contains("early", "instead")
                     .doesNotContain("lost");

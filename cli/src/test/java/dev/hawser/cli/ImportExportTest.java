@@ -130,7 +130,7 @@ class ImportExportTest {
         }
 
         assertThat(load().succeeded()).contains("10 objects into 4 shares");
-        load().succeeded();
+        load("--again").succeeded();
 
         assertThat(hawser("export", "-c", CLUSTER.addresses(), "all/*").succeeded())
                 .isEqualTo(Files.readString(file))
@@ -174,7 +174,7 @@ class ImportExportTest {
     }
 
     @Test
-    void aSecondImportAddsWhatIsMissingAndOverwritesOnlyIfTold() throws Exception {
+    void aSecondImportAddsWhatIsMissingOrOverwritesOnlyIfTold() throws Exception {
         Files.writeString(file, """
                 {"share":"again","collection":"slots","key":"a","value":"MSKU1"}
                 {"share":"again","collection":"slots","key":"b","value":"MSKU2"}
@@ -190,12 +190,13 @@ class ImportExportTest {
             tasks.insertBefore(tx, "x", "y", 2);
         });
 
-        assertThat(load().failed()).contains("slots/b", "--overwrite");
+        assertThat(load("--overwrite").failed()).contains("imported before", "--again");
+        assertThat(load("--again").failed()).contains("slots/b", "--overwrite");
         assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("newer");
-        load("--keep-existing").succeeded();
+        load("--again", "--keep-existing").succeeded();
         assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("MSKU1", "newer");
         assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(2, 1);
-        load("--overwrite").succeeded();
+        load("--again", "--overwrite").succeeded();
         assertThat(hawser.<List<String>>transact(slots::values)).containsExactly("MSKU1", "MSKU2");
         assertThat(hawser.<List<Integer>>transact(tasks::values)).containsExactly(1);
     }
@@ -299,9 +300,42 @@ class ImportExportTest {
         load("--share", "parts", "--key", "row,tier", "--type", "tier=number").succeeded();
     }
 
+    @Test
+    void aPlanCanBeSavedCorrectedAndFollowed() throws IOException {
+        Files.writeString(file, "slot,zip,kg\nA1,10115,900\n");
+        String plan = load("--share", "planned", "--dry-run").succeeded();
+        assertThat(hawser.list("planned")).isEmpty();
+        Path saved = Files.writeString(file.resolveSibling("plan"), plan.replace("zip=number", "zip=text"));
+
+        assertThat(load("--plan", saved.toString()).succeeded()).startsWith(Files.readString(saved));
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), "planned").succeeded())
+                .contains("{\"kg\":900,\"slot\":\"A1\",\"zip\":\"10115\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s\n%s\n", "[\n  %s,\n  %s\n]\n"})
+    void plainRecordsGoWhereTheOptionsSay(String layout) throws IOException {
+        String share = "records/" + layout.length();
+        Files.writeString(file, layout.formatted("""
+                {"bay":"A","n":1,"kg":null,"due":"2027-01-08T13:05:00Z","to":{"x":[0.5,0.12345678901234567890]}}""", """
+                {"bay":"B","n":2,"_id":{"$oid":"6b42"},"on":{"$date":{"$numberLong":"-1000"}},"fee":{"$numberDecimal":"1.50"}}"""));
+        assertThat(load().failed()).contains("--share");
+        assertThat(load("--share", share, "--key", "due").failed()).contains("line " + (layout.startsWith("[") ? 3 : 2));
+
+        load("--share", share + "/{bay}", "--key", "n", "--type", "due=instant").succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share + "/*").succeeded().replace(share, "").replace('"', '\'').lines())
+                .containsExactly(
+                        "{'share':'/A','collection':'slots','kind':'map','key':1,'value':{'bay':'A','due':{'$instant':'2027-01-08T13:05:00Z'},"
+                                + "'n':1,'to':{'x':[0.5,{'$decimal':'0.12345678901234567890'}]}}}",
+                        "{'share':'/B','collection':'slots','kind':'map','key':2,'value':{'_id':'6b42','bay':'B','fee':{'$decimal':'1.50'},"
+                                + "'n':2,'on':{'$instant':'1969-12-31T23:59:59Z'}}}");
+    }
+
     private Ran loadRow(String share, String row) throws IOException {
         Files.writeString(file, "key,x\n" + row);
-        return load("--share", share);
+        return load("--share", share, "--again");
     }
 
     @Test
@@ -327,7 +361,7 @@ class ImportExportTest {
                 "slot\tzip\tkg\ttemp\treefer\tnote \r01\t007\t21,000.0\t-18.5\tTrue\tKöln, \"A\"\r2\t123\t900\t4\tFalse\t\r"
             })
     void tablesAreReadAsSpreadsheetsSaveThem(String table) throws Exception {
-        String share = "table/" + table.length();
+        String share = "table/" + table.hashCode();
         Files.writeString(file, table, table.contains("\t") ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8);
 
         load("--share", share).succeeded();

@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
@@ -20,6 +21,13 @@ public record Ran(int exitStatus, String output) {
                 .setErr(writer)
                 .execute(Arrays.stream(arguments).map(String::valueOf).toArray(String[]::new));
         return new Ran(exitStatus, output.toString());
+    }
+
+    /** Restores some shares, and lets applications use them. */
+    static String restoreAndReopen(String addresses, Object... arguments) {
+        String told = hawser(Stream.concat(Stream.of("restore", "-c", addresses), Stream.of(arguments)).toArray()).succeeded();
+        hawser("reopen", "-c", addresses, "*").succeeded();
+        return told;
     }
 
     /** A busy machine must fail no test, so one that waits for a command to give up names a timeout of its own. */

@@ -1,5 +1,8 @@
 package dev.hawser.cli;
 
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.client.raw.RawSnapshot;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,8 +170,16 @@ class RecoverTest {
             assertThat(hawser.resolve(committed)).isInstanceOf(Resolution.Committed.class);
             assertThat(hawser.resolve(unused)).isInstanceOf(Resolution.NothingWritten.class);
         }
-        // This is refused unless every entry of the share, the dead reference too, would stay as it is.
-        hawser("restore", "-c", cluster.addresses(), backup, "--shares", "yard").succeeded();
+        // Every entry of the share must stay as it is, the dead reference too.
+        Ran.restoreAndReopen(cluster.addresses(), backup, "--shares", "yard", "--as", "copy");
+        try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            hawser.open(List.of("yard", "copy"));
+            var now = (RawSnapshot) hawser.snapshot();
+            InOrder.scan(
+                    now.reader("yard").base().pages(),
+                    KeyRange.ORDINARY,
+                    (key, object) -> assertThat(now.reader("copy").get(key)).isEqualTo(object));
+        }
     }
 
     private static void referToDeletedShare(Hawser hawser) {

@@ -1,5 +1,7 @@
 package dev.hawser.cli.backup;
 
+import java.util.Collection;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.transfer.Generations;
 import dev.hawser.cli.transfer.ReferencedShares;
@@ -56,7 +58,7 @@ final class Redirects {
                 hawser,
                 rule == OutsideReferences.INHERITED
                         ? outside.stream().map(ShareIdentity::name).toList()
-                        : List.of());
+                        : List.of(), Filling.BY_A_RESTORE);
         for (ShareIdentity share : outside) {
             if (rule != null && rule.keepsAlive(share, here)) {
                 newNames.put(share, share.name());
@@ -67,11 +69,15 @@ final class Redirects {
             throw new IllegalArgumentException(
                     "--as gives a share the name of another that the restored ones refer to. Choose another name.");
         }
-        generations = new Generations(hawser, newNames.values());
+        generations = new Generations(hawser, newNames.values(), Filling.BY_A_RESTORE);
         dead = DeadGenerations.of(foreign);
     }
 
     /** Returns the shares that must exist before a reference is written. */
+    Collection<String> names() {
+        return newNames.values();
+    }
+
     Generations generations() {
         return generations;
     }

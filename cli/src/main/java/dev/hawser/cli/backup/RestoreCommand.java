@@ -1,5 +1,7 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.HawserClient;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
@@ -46,7 +48,7 @@ public final class RestoreCommand extends PrintingCommand {
             names = "--shares",
             paramLabel = "PATTERN",
             description =
-                    "Restore only these, such as yard/007 or 'yard/*', into a cluster that is in use. Nothing is overwritten.")
+                    "Restore only these, such as yard/007 or 'yard/*', into a cluster that is in use. They stay closed until 'hawser reopen'.")
     private @Nullable String pattern;
 
     @Option(
@@ -166,11 +168,15 @@ public final class RestoreCommand extends PrintingCommand {
             Manifest manifest = BackupFile.verify(path);
             NavigableMap<Integer, String> targets =
                     ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
-            try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
-                long objects = ShareRestorer.restore(path, targets, outside, hawser, out()::println);
+            try (var hawser = (HawserClient) cluster.builder().deadline(DEADLINE).connect()) {
+                long objects = ShareRestorer.restore(path, targets, outside, hawser, new BulkWriter(hawser, "restore"), out()::println);
                 out().printf(
                                 "Restored %,d objects in %,d shares, as of %s.%n",
                                 objects, targets.size(), manifest.takenAt());
+                out().printf(
+                        "They may hold what has since moved to other shares, so they stay closed, and the feeds and indexes that cover them"
+                                + " wait.%nCheck them with 'hawser get --as-operator', and then run: hawser reopen '%s'%n",
+                        Objects.requireNonNullElse(newPattern, pattern).replace("'", "'\\''"));
             }
         }
     }

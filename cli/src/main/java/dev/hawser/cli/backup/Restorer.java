@@ -1,5 +1,9 @@
 package dev.hawser.cli.backup;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import dev.hawser.cli.transfer.Batches;
+import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
@@ -55,7 +59,11 @@ public final class Restorer {
     /** The leases of each share. */
     private final List<LeasedKeys> leased;
 
-    private Restorer(Hawser hawser, long backup, String order, List<LeasedKeys> leased) {
+    /** For each share, the number under which an import or a restore had it closed, or 0. */
+    private final long[] fillers;
+
+    private Restorer(Hawser hawser, long backup, String order, List<LeasedKeys> leased, long[] fillers) {
+        this.fillers = fillers;
         this.leased = leased;
         this.backup = backup;
         this.order = order;
@@ -72,11 +80,12 @@ public final class Restorer {
         Manifest manifest = BackupFile.verify(path);
         List<LeasedKeys> leased =
                 manifest.shares().stream().map(share -> new LeasedKeys()).toList();
-        long[] sizes = survey(path, manifest, leased);
+        long[] fillers = new long[leased.size()];
+        long[] sizes = survey(path, manifest, leased, fillers);
         String order = Json.write(Order.forBackup(manifest.id(), startTimeFor(manifest)));
         try (Hawser hawser = connect.get()) {
             hawser.admin("begin-restore", order);
-            var restorer = new Restorer(hawser, manifest.id(), order, leased);
+            var restorer = new Restorer(hawser, manifest.id(), order, leased, fillers);
             restorer.revoke(manifest.revocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.add(manifest.consumers());
@@ -91,14 +100,18 @@ public final class Restorer {
         return manifest.time() + Micros.of(HEAD_START.plusMillis(Math.max(0, Math.min(ageMillis, MAX_AGE.toMillis()))));
     }
 
-    /** Finds the leases of each share, and returns the shares' sizes. */
-    private static long[] survey(Path path, Manifest manifest, List<LeasedKeys> leased) throws IOException {
+    /** Finds the leases and the filler of each share, and returns the shares' sizes. */
+    private static long[] survey(Path path, Manifest manifest, List<LeasedKeys> leased, long[] fillers) throws IOException {
         long[] sizes = new long[manifest.shares().size()];
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
                 for (Change.Put put : block.objects()) {
                     sizes[block.share()] += ShareObjects.heldBytes(put.key().length(), put.object().length);
                     leased.get(block.share()).take(put.key(), put.object());
+                    LoadNote note = LoadNote.in(put.key(), put.object());
+                    if (note != null && note.filler() != 0) {
+                        fillers[block.share()] = note.filler();
+                    }
                 }
             }
         }
@@ -130,6 +143,7 @@ public final class Restorer {
                 .mapToObj(i -> Provenance.restoringName(
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
+        createClosed(hidden);
         var placement = new Placement(hawser, manifest, hidden, sizes, move -> step("move", move));
         placement.beforeIndexes(step("confirm-restore", Order.forBackup(backup, 0)));
         orderForEachIndex("create-index", manifest);
@@ -152,6 +166,20 @@ public final class Restorer {
         manifest.indexes().stream()
                 .filter(IndexDefinition::unique)
                 .forEach(index -> IndexCommand.awaitBuild(hawser, index.name(), waiting -> {}));
+    }
+
+    /** A share that was closed at the backup's moment is closed again. */
+    private void createClosed(List<String> hidden) {
+        Map<Long, List<String>> byFiller = IntStream.range(0, fillers.length)
+                .filter(share -> fillers[share] != 0)
+                .boxed()
+                .collect(Collectors.groupingBy(share -> fillers[share], Collectors.mapping(hidden::get, Collectors.toList())));
+        byFiller.forEach((filler, names) -> {
+            var client = (HawserClient) hawser;
+            client.fillAs(filler);
+            Batches.of(names).forEach(batch -> client.create(batch).forEach(Share::close));
+            client.fillAs(0);
+        });
     }
 
     private void orderForEachIndex(String command, Manifest manifest) {

@@ -1,7 +1,14 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.cli.transfer.Filling;
+import dev.hawser.kernel.commit.Fingerprints;
+import dev.hawser.cli.transfer.Generations;
+import java.util.LinkedHashMap;
+import dev.hawser.cli.transfer.LoadNote;
+import java.security.MessageDigest;
 import dev.hawser.Hawser;
-import dev.hawser.cli.transfer.ShareLoader;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.kernel.history.ListedShare;
@@ -18,7 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Restores some shares of a backup into a cluster that is in use. It overwrites nothing, and can be interrupted and run again. */
+/** Restores some shares of a backup into a cluster that is in use. It fills only new shares, and can be interrupted and run again. */
 final class ShareRestorer {
     private ShareRestorer() {}
 
@@ -54,30 +61,62 @@ final class ShareRestorer {
         return targets;
     }
 
-    /** Takes the new names by the shares' positions in the manifest, tells what it leaves out, and returns the number of objects. */
+    /** Takes the new names by the shares' positions in the manifest, and returns the number of objects. The shares stay closed. */
     static long restore(
             Path path,
             NavigableMap<Integer, String> targets,
             @Nullable OutsideReferences outside,
-            Hawser hawser,
+            HawserClient hawser,
+            BulkWriter writes,
             Consumer<String> tell)
             throws IOException {
         try (var scratch = new ScratchFile(ScratchFile.defaultFolder());
                 BackupFile file = BackupFile.open(path)) {
             Spool spool = scratch.newSpool();
             long objects = fill(spool, file, targets);
-            var redirects = new Redirects(file.manifest(), targets, spool, (HawserClient) hawser, outside);
-            new ShareLoader(hawser, "restore", spool, ShareLoader.OnConflict.REFUSE_OTHER_KEYS)
-                    .load(redirects.generations(), redirects::redirect)
-                    .sentences()
-                    .forEach(tell);
+            var redirects = new Redirects(file.manifest(), targets, spool, hawser, outside);
+            Generations generations = redirects.generations();
+            Map<String, String> ids = new LinkedHashMap<>();
+            for (ListedShare share : spool.shares()) {
+                requireRestorable(share, spool, generations);
+                ids.put(share.name(), idOf(file.manifest(), share.id()));
+            }
+            List<String> referredTo = redirects.names().stream()
+                    .filter(name -> !ids.containsKey(name))
+                    .filter(name -> !generations.exists(name) || generations.closed(name) != null)
+                    .toList();
+            List<String> empty = referredTo.stream().filter(name -> !generations.exists(name)).toList();
+            var filling = new Filling(hawser, writes, generations, ids, 0);
+            filling.begin();
+            filling.holdEmpty(referredTo);
+            filling.fill(spool, redirects::redirect);
+            filling.hold();
+            empty.forEach(name -> tell.accept("The share '%s' is referred to, so it has been created, empty and closed.".formatted(name)));
             return objects;
-        } catch (ShareLoader.ConflictException conflict) {
-            throw new IllegalStateException(
-                    conflict.getMessage()
-                            + " A restore overwrites nothing. Give another name with --as, or delete the share first.",
-                    conflict);
         }
+    }
+
+    private static void requireRestorable(ListedShare share, Spool spool, Generations generations) {
+        generations.requireNoOtherFiller(share.name());
+        if (generations.exists(share.name()) && generations.closed(share.name()) == null) {
+            throw new IllegalStateException(
+                    "The share '%s' is in use. A restore overwrites nothing. Give another name with --as, or delete the share first."
+                            .formatted(share.name()));
+        } else if (LoadNote.allIn(spool, share).stream().anyMatch(LoadNote::isBeingFilled)) {
+            throw new IllegalStateException(
+                    "The backup has only a part of what is to become '%s', as an import or a restore was filling it. Choose another moment."
+                            .formatted(share.name()));
+        }
+    }
+
+    /** Stands for one share at one moment. */
+    private static String idOf(Manifest manifest, int position) {
+        MessageDigest digest = Fingerprints.sha256();
+        digest.update(new ByteWriter()
+                .writeLong(manifest.id())
+                .writeString(manifest.shares().get(position))
+                .toArray());
+        return LoadNote.idOf(digest);
     }
 
     private static long fill(Spool spool, BackupFile file, Map<Integer, String> targets) throws IOException {

@@ -1,7 +1,7 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.cli.transfer.ShareLoader.ConflictException;
-import dev.hawser.cli.transfer.ShareLoader.OnConflict;
+import java.util.ArrayList;
+import java.util.List;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
@@ -14,22 +14,29 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where the cluster has another value than a load. Any thread may use it. */
+/** Decides where the cluster has another value than an import. Any thread may use it. */
 final class Conflicts {
-    private final OnConflict rule;
+    /** A list or a queue counts as one value. */
+    enum Rule {
+        REFUSE,
+        KEEP,
+        OVERWRITE
+    }
+
+    private final Rule rule;
     private final Set<Map.Entry<String, Key>> leasesLeftOut = ConcurrentHashMap.newKeySet();
     private volatile @Nullable String kept;
 
-    Conflicts(OnConflict rule) {
+    Conflicts(Rule rule) {
         this.rule = rule;
     }
 
-    OnConflict rule() {
+    Rule rule() {
         return rule;
     }
 
     /** Tells whether an object is to be written, given what the cluster has under its key. */
-    boolean isToWrite(String share, Change.Put put, byte @Nullable [] there) {
+    private boolean isToWrite(String share, Change.Put put, byte @Nullable [] there) {
         return there == null || (!Arrays.equals(there, put.object()) && mayOverwrite(share, put.key()));
     }
 
@@ -51,14 +58,12 @@ final class Conflicts {
         }
     }
 
-    int leasesLeftOut() {
-        return leasesLeftOut.size();
-    }
-
     /** Tells whether the other value at a key gives way, or throws if the load is refused for it. */
     boolean mayOverwrite(String share, Key key) {
         return switch (rule) {
-            case REFUSE, REFUSE_OTHER_KEYS -> throw new ConflictException(share, key);
+            case REFUSE -> throw new IllegalStateException(
+                    "The share '%s' already has something else at %s. Give --overwrite to take the file's values, or --keep-existing to keep the cluster's."
+                    .formatted(share, CollectionKey.describe(key)));
             case OVERWRITE -> true;
             case KEEP -> {
                 kept = CollectionKey.describe(key) + " in " + share;
@@ -67,7 +72,15 @@ final class Conflicts {
         };
     }
 
-    Optional<String> anyKept() {
-        return Optional.ofNullable(kept);
+    List<String> describeLeftOut() {
+        List<String> sentences = new ArrayList<>();
+        if (!leasesLeftOut.isEmpty()) {
+            sentences.add("%,d leased entries are left out, as the cluster has other values under their keys."
+                    .formatted(leasesLeftOut.size()));
+        }
+        if (kept != null) {
+            sentences.add("The cluster has kept values of its own, such as " + kept + ".");
+        }
+        return sentences;
     }
 }

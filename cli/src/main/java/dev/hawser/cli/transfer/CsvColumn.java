@@ -67,12 +67,18 @@ final class CsvColumn {
     final int index;
     private @Nullable Type type;
     private DateTimeFormatter dates = DateTimeFormatter.ISO_LOCAL_DATE;
+    private String datePattern = "";
     private boolean isInferred;
     private DecimalMark mark = DecimalMark.POINT;
     private long filled;
     private final Map<Type, Long> cellsByType = new EnumMap<>(Type.class);
     private final Map<Type, Cell> firstByType = new EnumMap<>(Type.class);
     private boolean hasCodes;
+
+    /** PostgreSQL writes booleans as these letters, which alone may also be a sex or a unit. */
+    private long cellsOfT;
+
+    private long cellsOfF;
 
     /** The first cells that are numbers with only one of the marks. */
     private final Map<DecimalMark, Cell> proofs = new EnumMap<>(DecimalMark.class);
@@ -82,7 +88,7 @@ final class CsvColumn {
     /** The marks with which it has a cell such as 1.10, whose last zero a float would lose. */
     private final Set<DecimalMark> paddedWith = EnumSet.noneOf(DecimalMark.class);
 
-    /** Why its numbers stay text, as a line for the user. */
+    /** Why it stays text, as a line for the user. */
     private String doubt = "";
 
     CsvColumn(String name, int index) {
@@ -109,6 +115,7 @@ final class CsvColumn {
                                 .formatted(text, Arrays.toString(Type.values()).toLowerCase(Locale.ROOT))));
         if (parts.length > 1) {
             dates = datesOf(parts[1]);
+            datePattern = ":" + parts[1];
         }
     }
 
@@ -139,6 +146,10 @@ final class CsvColumn {
         return type == Type.NUMBER || type == Type.INTEGER || type == Type.DECIMAL;
     }
 
+    boolean isText() {
+        return type == Type.TEXT;
+    }
+
     boolean hasType() {
         return type != null;
     }
@@ -149,6 +160,8 @@ final class CsvColumn {
             var cell = new Cell(row.line(), text);
             Type found = observe(cell);
             filled++;
+            cellsOfT += text.equals("t") ? 1 : 0;
+            cellsOfF += text.equals("f") ? 1 : 0;
             cellsByType.merge(found, 1L, Long::sum);
             firstByType.putIfAbsent(found, cell);
         }
@@ -194,7 +207,7 @@ final class CsvColumn {
         return true;
     }
 
-    private static boolean keepsItsDigits(BigDecimal number) {
+    static boolean keepsItsDigits(BigDecimal number) {
         if (number.scale() == 0 || Math.max(number.precision(), Math.abs(number.scale())) <= FLOAT_DIGITS) {
             return true;
         }
@@ -214,19 +227,20 @@ final class CsvColumn {
         }
     }
 
-    /** Settles the types and the decimal marks, once the columns have seen all rows. It refuses to guess. */
-    static void decide(
-            List<CsvColumn> columns, TextFile file, @Nullable DecimalMark given, boolean isSeparatedByCommas) {
+    /** Settles the types, and returns the decimal mark, once the columns have seen all rows. It refuses to guess. */
+    static DecimalMark decide(
+            List<CsvColumn> columns, TextFile file, @Nullable DecimalMark given, Dialect dialect) {
         columns.stream().filter(column -> column.type == null).forEach(column -> column.inferType(file));
         List<CsvColumn> numeric = columns.stream().filter(CsvColumn::isNumeric).toList();
         Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
         numeric.forEach(column -> column.proofs.forEach(inTable::putIfAbsent));
         for (CsvColumn column : numeric) {
-            column.mark = given != null ? given : column.findMark(file, inTable, isSeparatedByCommas);
+            column.mark = given != null ? given : column.findMark(file, inTable, dialect);
             if (column.isInferred && column.type == Type.NUMBER && column.paddedWith.contains(column.mark)) {
                 column.type = Type.DECIMAL;
             }
         }
+        return given != null ? given : inTable.keySet().stream().findAny().orElse(DecimalMark.POINT);
     }
 
     private void inferType(TextFile file) {
@@ -240,16 +254,23 @@ final class CsvColumn {
             Cell other = Collections.min(firstByType.values(), Comparator.comparingLong(Cell::line));
             throw file.badLine(
                     other.line,
-                    "'%.60s' is no %s, unlike most of the column '%s'. Correct or empty the cell, or give --type '%3$s=text'"
+                    "'%.60s' is no %s, unlike most of the column '%s'. Correct the cell, give --null if it stands for no value, or give --type '%3$s=text'"
                             .formatted(other.text, most.name().toLowerCase(Locale.ROOT), name));
         }
-        type = most;
+        boolean hasOnlyLetters = filled > 0 && cellsOfT + cellsOfF == filled;
+        type = hasOnlyLetters && cellsOfT > 0 && cellsOfF > 0 ? Type.BOOLEAN : most;
+        if (hasOnlyLetters && type == Type.TEXT) {
+            doubt = "All cells of '%s' are '%s'. If that is a boolean, give it that type.".formatted(name, cellsOfT > 0 ? "t" : "f");
+        }
         isInferred = true;
     }
 
-    private DecimalMark findMark(TextFile file, Map<DecimalMark, Cell> inTable, boolean isSeparatedByCommas) {
+    private DecimalMark findMark(TextFile file, Map<DecimalMark, Cell> inTable, Dialect dialect) {
+        boolean isSeparatedByCommas = dialect.separator().equals(",");
         // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
         boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
+        // A database groups no digits.
+        hasPoints |= dialect.isOfADump() && !inTable.containsKey(DecimalMark.COMMA) && ambiguous != null && ambiguous.text.contains(".");
         if (proofs.isEmpty()) {
             if (ambiguous != null && !hasPoints) {
                 String advice =
@@ -262,7 +283,7 @@ final class CsvColumn {
                 }
                 type = Type.TEXT;
                 doubt =
-                        "Line %d: %s for numbers. The column stays text. To replace that text later, also give --type '%s=number' --overwrite.%n"
+                        "Line %d: %s for numbers. The column stays text. To replace that text later, also give --type '%s=number' --overwrite."
                                 .formatted(ambiguous.line, advice, name);
             }
             return DecimalMark.POINT;
@@ -270,10 +291,10 @@ final class CsvColumn {
         Map.Entry<DecimalMark, Cell> first =
                 Collections.min(proofs.entrySet(), Comparator.comparingLong(proof -> proof.getValue().line));
         Cell other = inTable.get(first.getKey() == DecimalMark.POINT ? DecimalMark.COMMA : DecimalMark.POINT);
-        if (isInferred && other != null) {
+        if (other != null) {
             throw file.badLine(
                     first.getValue().line,
-                    "'%.60s' in the column '%s' has another decimal mark than '%.60s' on line %d. Give --type '%2$s=number', or make one of them text"
+                    "'%.60s' in the column '%s' has another decimal mark than '%.60s' on line %d. Make one of them text, as with --type '%2$s=text'"
                             .formatted(first.getValue().text, name, other.text, other.line));
         }
         return first.getKey();
@@ -300,6 +321,7 @@ final class CsvColumn {
                 .filter(candidate -> maps.stream().allMatch(held -> held.allow(candidate)))
                 .findFirst()
                 .orElseThrow(() -> mismatch(own, other, file));
+        doubt = "'%s' takes the type that the cluster's entries have.".formatted(name);
         return true;
     }
 
@@ -322,17 +344,26 @@ final class CsvColumn {
                                         .toLowerCase(Locale.ROOT)));
     }
 
-    String describeDoubt() {
-        return doubt;
+    void addTo(Plan plan) {
+        if (!doubt.isEmpty()) {
+            plan.note(doubt);
+        }
+        plan.option("--type", name + "=" + String.valueOf(type).toLowerCase(Locale.ROOT) + datePattern);
     }
 
-    /** Returns null for an empty cell. */
+    /** Returns null for a cell that is absent. */
     @Nullable
     JsonNode valueIn(CsvTable.Row row) {
         String cell = row.cells().get(index);
+        return cell.isEmpty() && !row.emptyTexts().contains(index) ? null : valueOf(cell);
+    }
+
+    /** Only text can be blank. */
+    @Nullable
+    JsonNode valueOf(String cell) {
         String text = cell.strip();
         try {
-            return text.isEmpty()
+            return text.isEmpty() && type != Type.TEXT
                     ? null
                     : switch (Objects.requireNonNull(type)) {
                         case TEXT -> NODES.textNode(cell);
@@ -375,8 +406,8 @@ final class CsvColumn {
 
     private static boolean toBoolean(String text) {
         return switch (text.toLowerCase(Locale.ROOT)) {
-            case "true", "yes", "y", "1" -> true;
-            case "false", "no", "n", "0" -> false;
+            case "true", "t", "yes", "y", "1" -> true;
+            case "false", "f", "no", "n", "0" -> false;
             default -> throw new IllegalArgumentException();
         };
     }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import java.util.LinkedHashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -19,22 +20,20 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Makes an entry of a map from each row of a table. The columns are the fields of a record, and an empty cell is a field that is absent. */
+/** Makes an entry of a map from each row of a table. The columns are the fields of a record, which lacks those whose cells are absent. */
 final class CsvEntries implements EntrySource {
     private static final int ROWS_AT_ONCE = 1_000;
-    private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
     private static final Pattern TOTAL = Pattern.compile("(?i)(grand |sub)?totals?:?|sum:?");
 
     private final TextFile file;
     private final CsvTable table;
-    private final List<CsvColumn> columns = new ArrayList<>();
-    private final List<CsvColumn> adapted = new ArrayList<>();
+    private final Map<String, CsvColumn> columns = new LinkedHashMap<>();
+    private final Destination destination;
+    private final DecimalMark mark;
 
-    /** All columns but those that say where a row goes, and are named "share", "collection" or "key". */
-    private final List<CsvColumn> fields;
+    /** The columns that are stored, or are a part of the key. */
+    private final List<CsvColumn> used;
 
-    private final Function<CsvTable.Row, String> share;
-    private final Function<CsvTable.Row, String> collection;
     private final List<CsvColumn> key;
 
     /** The columns of the key that the user has given no type, and whose odd cells are therefore refused. */
@@ -43,61 +42,49 @@ final class CsvEntries implements EntrySource {
     /** Reads the whole table, to learn the columns' types. */
     CsvEntries(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
-        DecimalMark mark = options.decimalMark == null ? null : DecimalMark.of(options.decimalMark);
-        table = CsvTable.of(file, options.separator, options.headerLine);
+        table = CsvTable.of(file, options);
         readHeader();
-        fields = new ArrayList<>(columns);
-        if (options.share == null && find("share").isEmpty()) {
-            throw new IllegalArgumentException(
-                    "Say where the rows of %s go, as in --share yard/A --collection slots --key '%s'."
-                            .formatted(file.name(), columns.get(0).name));
-        }
-        share = template(Objects.requireNonNullElse(options.share, "{share}"), "share");
-        String stem = new File(file.name()).getName().replaceFirst("\\.[^.]*$", "");
-        collection = template(
-                Objects.requireNonNullElse(
-                        options.collection, find("collection").isPresent() ? "{collection}" : stem),
-                "collection");
-        key = options.key != null
-                ? options.key.stream().map(this::require).toList()
-                : List.of(find("key").orElse(columns.get(0)));
-        if (options.key == null && find("key").isEmpty()) {
+        destination = new Destination(file, options, List.copyOf(columns.keySet()), name -> require(name).name);
+        key = destination.key().stream().map(this::require).toList();
+        if (options.key().isEmpty() && find("key").isEmpty()) {
             table.refuseDoubtfulTitles();
         }
-        table.refuseDoubtfulHeader(expectedNames(options));
-        find("key").filter(key::contains).ifPresent(fields::remove);
-        Objects.requireNonNullElse(options.types, Map.<String, String>of())
-                .forEach((name, type) -> require(name).setType(type));
+        List<String> expected = expectedNames(options);
+        table.refuseDoubtfulHeader(expected);
+        options.types().forEach((name, type) -> require(name).setType(type));
 
-        List<CsvColumn> used = columns.stream()
-                .filter(column -> fields.contains(column) || column.hasType())
+        used = columns.values().stream()
+                .filter(column -> destination.isStored(column.name) || key.contains(column))
                 .toList();
-        observe(used);
         untypedKeys = key.stream().filter(column -> !column.hasType()).toList();
         untypedKeys.forEach(CsvColumn::inferKey);
-        CsvColumn.decide(used, file, mark, table.isSeparatedByCommas());
+        observe(used.stream().filter(column -> !column.isText()).toList());
+        DecimalMark given = options.decimalMark == null ? null : DecimalMark.of(options.decimalMark);
+        mark = CsvColumn.decide(used, file, given, table.dialect());
+        if (expected.isEmpty() && used.stream().allMatch(CsvColumn::isText)) {
+            table.refuseDoubtfulDump();
+        }
     }
 
     /** Returns those of the header's names that the user has given, or that the command needs. */
     private List<String> expectedNames(CsvOptions options) {
-        List<String> names = new ArrayList<>(Objects.requireNonNullElse(options.key, List.of("key")));
-        names.addAll(Objects.requireNonNullElse(options.types, Map.<String, String>of())
-                .keySet());
+        List<String> names = new ArrayList<>(options.key().isEmpty() ? List.of("key") : options.key());
+        names.addAll(options.types().keySet());
         Stream.of(options.share, options.collection)
                 .filter(Objects::nonNull)
-                .flatMap(template -> PLACEHOLDER.matcher(template).results())
-                .forEach(found -> names.add(found.group(1)));
+                .flatMap(Destination::namesIn)
+                .forEach(names::add);
         // The first column would be the key too, so there it is rather a title, as in "Share,yard/A".
-        if (options.share == null && !columns.get(0).name.equalsIgnoreCase("share")) {
+        if (options.share == null && !columns.keySet().iterator().next().equalsIgnoreCase("share")) {
             names.add("share");
         }
         return names.stream().filter(name -> find(name).isPresent()).toList();
     }
 
-    private void observe(List<CsvColumn> used) throws IOException {
+    private void observe(List<CsvColumn> open) throws IOException {
         List<CsvTable.Row> rows = new ArrayList<>();
         Runnable observeRows = () -> {
-            used.parallelStream().forEach(column -> rows.forEach(column::observe));
+            open.parallelStream().forEach(column -> rows.forEach(column::observe));
             rows.clear();
         };
         table.forEach(row -> {
@@ -110,13 +97,13 @@ final class CsvEntries implements EntrySource {
     }
 
     private void readHeader() throws IOException {
-        List<String> names = table.header().cells().stream().map(String::strip).toList();
+        List<String> names = table.names().stream().map(String::strip).toList();
         for (int index = 0; index < names.size(); index++) {
             if (!names.get(index).isEmpty()) {
                 if (names.indexOf(names.get(index)) < index) {
-                    throw file.badLine(table.header().line(), "two columns are named '" + names.get(index) + "'");
+                    throw file.badLine(table.headerLine(), "two columns are named '" + names.get(index) + "'");
                 }
-                columns.add(new CsvColumn(names.get(index), index));
+                columns.put(names.get(index), new CsvColumn(names.get(index), index));
             }
         }
         if (columns.isEmpty()) {
@@ -127,47 +114,15 @@ final class CsvEntries implements EntrySource {
     }
 
     private Optional<CsvColumn> find(String name) {
-        return columns.stream()
-                .filter(column -> column.name.equalsIgnoreCase(name.strip()))
-                .min(Comparator.comparing(column -> !column.name.equals(name)));
+        return Destination.find(columns.keySet(), name).map(columns::get);
     }
 
     private CsvColumn require(String name) {
         return find(name)
                 .orElseThrow(() -> file.badLine(
-                        table.header().line(),
-                        "the header has no column '%s', only %s. If it is on another line, give that with --header"
-                                .formatted(
-                                        name,
-                                        columns.stream()
-                                                .map(column -> column.name)
-                                                .toList())));
-    }
-
-    private Function<CsvTable.Row, String> template(String text, String role) {
-        String[] between = PLACEHOLDER.split(text, -1);
-        List<CsvColumn> named = PLACEHOLDER
-                .matcher(text)
-                .results()
-                .map(found -> require(found.group(1)))
-                .toList();
-        find(role).filter(named::contains).ifPresent(fields::remove);
-        return row -> {
-            var filled = new StringBuilder(between[0]);
-            for (int i = 0; i < named.size(); i++) {
-                filled.append(requireCell(named.get(i), row, role).strip()).append(between[i + 1]);
-            }
-            return filled.toString();
-        };
-    }
-
-    private static String requireCell(CsvColumn column, CsvTable.Row row, String role) {
-        String cell = row.cells().get(column.index);
-        if (cell.isBlank()) {
-            throw new IllegalArgumentException(
-                    "the column '%s' is empty, and the %s needs it".formatted(column.name, role));
-        }
-        return cell;
+                        Math.max(1, table.headerLine()),
+                        "there is no column '%s', only %s. Give the header's line with --header, or if there is none, the names with --columns"
+                                .formatted(name, columns.keySet())));
     }
 
     @Override
@@ -181,34 +136,27 @@ final class CsvEntries implements EntrySource {
             throw new IllegalArgumentException("this looks like a row of totals. Remove it, or keep it with --type '"
                     + key.get(0).name + "=text'");
         }
-        ObjectNode line = JsonNodeFactory.instance
-                .objectNode()
-                .put("share", share.apply(row))
-                .put("collection", collection.apply(row));
-        ArrayNode parts = line.arrayNode();
-        for (CsvColumn column : key) {
-            String cell = requireCell(column, row, "key");
-            if (untypedKeys.contains(column) && !cell.equals(cell.strip())) {
+        for (CsvColumn column : untypedKeys) {
+            String cell = row.cells().get(column.index);
+            if (!cell.isBlank() && !cell.equals(cell.strip())) {
                 throw new IllegalArgumentException(
                         "the key '%.60s' has space around it. Remove that, or keep it with --type '%s=text'"
                                 .formatted(cell, column.name));
             }
-            parts.add(column.valueIn(row));
         }
-        ObjectNode record = line.putObject("value").putObject("$record");
-        for (CsvColumn column : fields) {
+        ObjectNode fields = JsonNodeFactory.instance.objectNode();
+        for (CsvColumn column : used) {
             JsonNode value = column.valueIn(row);
             if (value != null) {
-                record.set(column.name, value);
+                fields.set(column.name, value);
             }
         }
-        line.set("key", key.size() == 1 ? parts.get(0) : parts);
-        return JsonEntry.of(line);
+        return destination.toEntry(fields, name -> row.cells().get(Objects.requireNonNull(columns.get(name)).index));
     }
 
     private boolean isTotal(CsvTable.Row row) {
         return TOTAL.matcher(row.cells().get(key.get(0).index).strip()).matches()
-                && fields.stream()
+                && used.stream()
                         .allMatch(column -> column.isNumeric()
                                 || key.contains(column)
                                 || row.cells().get(column.index).isBlank());
@@ -216,41 +164,31 @@ final class CsvEntries implements EntrySource {
 
     /** Returns the fields that the user has given no type. */
     List<String> inferredFields() {
-        return fields.stream()
-                .filter(CsvColumn::isInferred)
+        return used.stream()
+                .filter(column -> column.isInferred() && destination.isStored(column.name))
                 .map(column -> column.name)
                 .toList();
     }
 
     List<String> keyNames() {
-        return key.stream().map(column -> column.name).toList();
+        return destination.key();
     }
 
     /** Gives the columns without --type the types that the cluster's maps hold, and tells whether any has changed. */
     boolean agreeWith(List<HeldTypes> held) {
-        for (CsvColumn column : columns) {
-            if (column.isInferred() && column.agreeWith(held, file)) {
-                adapted.add(column);
-            }
+        boolean hasChanged = false;
+        for (CsvColumn column : used) {
+            hasChanged |= column.isInferred() && column.agreeWith(held, file);
         }
-        return !adapted.isEmpty();
+        return hasChanged;
     }
 
-    String describeAdapted() {
-        return "To agree with the entries that the cluster has, it takes " + join(adapted) + " instead.";
-    }
-
-    /** Says how it reads the table, so that the user can see a wrong choice. */
-    String describe() {
-        return table.describeSkipped()
-                + columns.stream().map(CsvColumn::describeDoubt).collect(Collectors.joining())
-                + "The header is on line %d. The key is %s, and the fields are %s."
-                        .formatted(table.header().line(), join(key), join(fields));
-    }
-
-    private static String join(List<CsvColumn> columns) {
-        return columns.isEmpty()
-                ? "none"
-                : columns.stream().map(CsvColumn::toString).collect(Collectors.joining(", "));
+    /** A key that is given no type is text, and its odd cells are refused. So the plan gives it none either. */
+    @Override
+    public void addTo(Plan plan) {
+        table.addTo(plan);
+        plan.option("--decimal-mark", mark.sign());
+        destination.addTo(plan);
+        used.stream().filter(column -> !untypedKeys.contains(column)).forEach(column -> column.addTo(plan));
     }
 }

@@ -1,5 +1,7 @@
 package dev.hawser.cli.transfer;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.HashSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,7 +25,7 @@ import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of a table as a spreadsheet saves it: with any of the usual separators, perhaps a title above the header, and empty rows and columns. */
+/** The rows of a table as a spreadsheet or a database saves it: with any of the usual separators, perhaps a title above the header, and empty rows and columns. */
 final class CsvTable {
     private static final String SEPARATORS = ",;\t|";
     private static final int SAMPLED_ROWS = 30;
@@ -33,8 +35,16 @@ final class CsvTable {
 
     private static final Pattern SEPARATOR_LINE = Pattern.compile("(?i)(\"?)sep=([^\"])\\1\\2*");
 
-    /** A row that is not empty, with the line on which it starts. */
-    record Row(long line, List<String> cells, boolean followsEmptyRow) {
+    /**
+     * A row that is not empty, with the line on which it starts.
+     *
+     * @param emptyTexts the columns whose cells are empty, but not absent
+     */
+    record Row(long line, List<String> cells, boolean followsEmptyRow, Set<Integer> emptyTexts, boolean spansLines) {
+        Row(long line, List<String> cells) {
+            this(line, cells, false, Set.of(), false);
+        }
+
         long filled() {
             return cells.stream().filter(cell -> !cell.isBlank()).count();
         }
@@ -58,18 +68,27 @@ final class CsvTable {
     }
 
     private final TextFile file;
-    private final CSVFormat format;
+    private final CsvOptions options;
+    private final DialectSurvey survey;
+    private final Dialect dialect;
     private final boolean isHeaderGiven;
     private final Row header;
     private final List<Row> titles = new ArrayList<>();
     private final List<Row> firstRows;
 
+    /** The columns' names, if they are not the header's. Columns without one are then left out. */
+    private @Nullable List<String> chosenNames;
+
     /** The lines that repeat the header or a title, as far as they have been read. */
     private final Set<Long> repeats = new TreeSet<>();
 
-    private CsvTable(TextFile file, CSVFormat format, @Nullable Long headerLine) throws IOException {
+    private CsvTable(TextFile file, CsvOptions options, DialectSurvey survey, Dialect dialect) throws IOException {
         this.file = file;
-        this.format = format;
+        this.options = options;
+        this.survey = survey;
+        this.dialect = dialect;
+        chosenNames = options.columns();
+        Long headerLine = options.hasHeader() ? options.headerLine : Long.valueOf(0);
         isHeaderGiven = headerLine != null;
         List<Row> sample = new ArrayList<>();
         read(
@@ -81,33 +100,45 @@ final class CsvTable {
         List<Row> candidates = sample.stream()
                 .filter(row -> row.line > 1 || !isSeparatorLine(row))
                 .toList();
-        header = candidates.stream()
+        header = chosenNames != null && !options.hasHeader() ? new Row(0, chosenNames) : candidates.stream()
                 .filter(row -> headerLine != null
                         || row.filled() > 1
                         || row.cells.get(0).isBlank())
                 .findFirst()
-                .orElse(candidates.isEmpty() ? new Row(1, List.of(), false) : candidates.get(0));
+                .orElse(candidates.isEmpty() ? new Row(1, List.of()) : candidates.get(0));
         sample.stream().filter(row -> row.line < header.line).forEach(titles::add);
         firstRows = sample.stream().filter(row -> row.line > header.line).toList();
     }
 
-    static CsvTable of(TextFile file, @Nullable String separator, @Nullable Long headerLine) throws IOException {
+    static CsvTable of(TextFile file, CsvOptions options) throws IOException {
+        String separator = options.separator();
         List<CsvTable> readings = new ArrayList<>();
-        for (String each : separator == null ? separatorsOf(file) : List.of(separator)) {
-            readings.add(new CsvTable(
-                    file, CSVFormat.RFC4180.builder().setDelimiter(each).get(), headerLine));
+        for (DialectSurvey survey : DialectSurvey.of(file, options, separator == null ? separatorsOf(file) : List.of(separator))) {
+            readings.add(new CsvTable(file, options, survey, survey.dialect()));
         }
         CsvTable best = choose(readings, file);
-        if (headerLine != null && best.header.line != headerLine) {
-            throw file.badLine(headerLine, "no row begins there, so it cannot be the header");
+        best.survey.refuseDoubt();
+        if (options.headerLine != null && best.header.line != options.headerLine) {
+            throw file.badLine(options.headerLine, "no row begins there, so it cannot be the header");
+        } else if (!options.hasHeader() && !best.firstRows.isEmpty() && best.firstRows.get(0).names().equals(best.header.names())) {
+            long line = best.firstRows.get(0).line;
+            throw file.badLine(line, "this is a header, so give --header " + line);
         }
-        boolean isSpacedOut = best.header.cells.stream().skip(1).anyMatch(name -> name.startsWith(" "));
-        return isSpacedOut
-                ? new CsvTable(
-                        file,
-                        best.format.builder().setIgnoreSurroundingSpaces(true).get(),
-                        headerLine)
-                : best;
+        boolean isSpacedOut = options.hasHeader() && best.header.cells.stream().skip(1).anyMatch(name -> name.startsWith(" "));
+        CsvTable table = isSpacedOut ? new CsvTable(file, options, best.survey, best.dialect.trimming()) : best;
+        if (table.chosenNames == null && table.beginsWithRowNumbers()) {
+            table.chosenNames = table.header.cells;
+        }
+        return table;
+    }
+
+    /** Tells whether the only column without a name is the first, and counts the rows, as pandas and R have it. */
+    private boolean beginsWithRowNumbers() throws IOException {
+        if (header.cells.size() < 2 || header.filled() < header.cells.size() - 1 || !header.cells.get(0).isBlank() || firstRows.isEmpty()) {
+            return false;
+        }
+        var next = new AtomicLong(firstRows.get(0).cells.get(0).equals("1") ? 1 : 0);
+        return read(row -> row.line <= header.line || row.cells.get(0).equals(Long.toString(next.getAndIncrement())), true);
     }
 
     private static List<String> separatorsOf(TextFile file) throws IOException {
@@ -151,11 +182,11 @@ final class CsvTable {
     }
 
     private boolean isNamedByEnding() {
-        return format.getDelimiterString().equals("\t") && file.name().matches("(?is).*\\.tsv");
+        return dialect.separator().equals("\t") && file.name().matches("(?is).*\\.tsv");
     }
 
     private String describeSeparator() {
-        return format.getDelimiterString().equals("\t") ? "tabs" : "'" + format.getDelimiterString() + "'";
+        return dialect.separator().equals("\t") ? "tabs" : "'" + dialect.separator() + "'";
     }
 
     /** Returns how many separators of the first rows stand between two names. */
@@ -169,8 +200,26 @@ final class CsvTable {
                 .count();
     }
 
-    Row header() {
-        return header;
+    long headerLine() {
+        return header.line;
+    }
+
+    List<String> names() {
+        return Objects.requireNonNullElse(chosenNames, header.cells);
+    }
+
+    Dialect dialect() {
+        return dialect;
+    }
+
+    /** Throws if a table of nothing but text may have no header. Databases write none unless they are asked to. */
+    void refuseDoubtfulDump() {
+        if (!isHeaderGiven && dialect.isOfADump()) {
+            throw file.badLine(
+                    header.line,
+                    "this may be the header, or the first row of a dump. Give --header %d, or name the columns with --columns"
+                            .formatted(header.line));
+        }
     }
 
     /** Throws if the titles could be the first rows of a table of one column. */
@@ -207,24 +256,26 @@ final class CsvTable {
         if (names.isEmpty() && header.hasValue()) {
             throw file.badLine(
                     header.line,
-                    "it has values where a header has names. Add a header, or give its line with --header");
+                    "it has values where a header has names. Name the columns with --columns, or give the header's line with --header");
         }
     }
 
-    /** Names the lines that are left out, once all rows have been visited. */
-    String describeSkipped() {
-        var text = new StringBuilder();
+    /** Names the lines that are left out too, once all rows have been visited. */
+    void addTo(Plan plan) {
+        dialect.addTo(plan);
         titles.stream()
                 .filter(title -> !isSeparatorLine(title))
-                .forEach(title -> text.append(
-                        "Line %d is left out as a title: %.60s%n".formatted(title.line, title.cells.get(0))));
-        repeats.forEach(
-                line -> text.append("Line %d is left out, as it repeats the header or a title.%n".formatted(line)));
-        return text.toString();
-    }
-
-    boolean isSeparatedByCommas() {
-        return format.getDelimiterString().equals(",");
+                .forEach(title -> plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
+        repeats.forEach(line -> plan.note("Line %d is left out, as it repeats the header or a title.".formatted(line)));
+        if (header.line > 0) {
+            plan.option("--header", header.line);
+        }
+        if (chosenNames != null) {
+            if (options.columns() == null) {
+                plan.note("The first column only counts the rows, and is left out. To keep it, give it a name.");
+            }
+            plan.option("--columns", CsvOptions.join(chosenNames));
+        }
     }
 
     /** Visits the rows below the header. Each has a cell for every name, and nothing elsewhere. */
@@ -232,11 +283,13 @@ final class CsvTable {
         List<String> names = header.names();
         // A file that was joined to this one may have as many titles above its header.
         List<Row> perhapsTitles = new ArrayList<>();
-        Consumer<Row> entry = row -> action.accept(requireNamedCells(row));
+        Consumer<Row> entry = row -> action.accept(requireNamedCells(requireOneRow(row)));
         read(
                 row -> {
                     if (row.line <= header.line) {
                         return true;
+                    } else if (header.line == 0) {
+                        entry.accept(row);
                     } else if (isHeaderAgain(row, names)) {
                         perhapsTitles.stream()
                                 .filter(above -> !isTitleAgain(above))
@@ -257,7 +310,7 @@ final class CsvTable {
 
     private boolean isHeaderAgain(Row row, List<String> names) {
         String first =
-                row.cells.stream().filter(cell -> !cell.isBlank()).findFirst().orElseThrow();
+                row.cells.stream().filter(cell -> !cell.isBlank()).findFirst().orElse("");
         if (!names.contains(nameIn(first))) {
             return false;
         } else if (names.size() > 1 ? row.names().equals(names) : row.cells.equals(header.cells)) {
@@ -293,15 +346,35 @@ final class CsvTable {
         return cell.strip().toLowerCase(Locale.ROOT);
     }
 
+    /** Two stray quotation marks, such as ditto marks, make one cell of all the rows between them. */
+    private Row requireOneRow(Row row) {
+        if (row.spansLines && options.quotes == null && dialect.quotes() == Dialect.Quotes.DOUBLE) {
+            Pattern separator = Pattern.compile(dialect.separator(), Pattern.LITERAL);
+            List<String> lines = String.join(dialect.separator(), row.cells)
+                    .lines()
+                    .filter(line -> !line.isBlank())
+                    .toList();
+            if (lines.size() > 1 && lines.stream().allMatch(line -> separator.split(line, -1).length == row.cells.size())) {
+                throw file.badLine(
+                        row.line,
+                        "a quoted cell goes over several lines, each of which looks like a whole row. Give --quotes none if they are rows, or --quotes double");
+            }
+        }
+        return row;
+    }
+
     private Row requireNamedCells(Row row) {
-        List<String> names = header.cells;
+        List<String> names = names();
         for (int column = 0; column < Math.max(names.size(), row.cells.size()); column++) {
             boolean isNamed = column < names.size() && !names.get(column).isBlank();
             if (column >= row.cells.size()
                     ? isNamed
-                    : !isNamed && !row.cells.get(column).isBlank()) {
+                    : !isNamed && (chosenNames == null || column >= names.size()) && !row.cells.get(column).isBlank()) {
+                if (options.columns() != null) {
+                    throw file.badLine(row.line, "it has %d cells, and --columns names %d".formatted(row.cells.size(), names.size()));
+                }
                 String fault = row.cells.size() == names.size()
-                        ? "column %d has no name in the header, on line %d".formatted(column + 1, header.line)
+                        ? "column %d has no name in the header, on line %d. To name it or leave it out, give --header %2$d and --columns".formatted(column + 1, header.line)
                         : "it has %d cells, and the header on line %d has %d"
                                 .formatted(row.cells.size(), header.line, names.size());
                 throw file.badLine(
@@ -312,22 +385,35 @@ final class CsvTable {
         return row;
     }
 
-    /** Reads until the visitor returns false. Wrong quotes may only mean that the separator is another. */
-    private void read(Predicate<Row> visitor, boolean refusesWrongQuotes) throws IOException {
+    /** Reads until the visitor returns false, and tells whether it never did. Wrong quotes may only mean that the separator is another. */
+    private boolean read(Predicate<Row> visitor, boolean refusesWrongQuotes) throws IOException {
         long line = 1;
         boolean wasEmpty = false;
-        try (CSVParser parser = format.parse(file.open())) {
+        try (CSVParser parser = dialect.parse(file)) {
             for (CSVRecord record : parser) {
+                List<String> cells = Arrays.asList(record.values());
+                Set<Integer> emptyTexts = Set.of();
                 boolean isEmpty = true;
-                for (String cell : record.values()) {
+                for (int column = 0; column < cells.size(); column++) {
+                    String cell = cells.get(column);
+                    if (cell == null) {
+                        cells.set(column, "");
+                        isEmpty &= dialect.nullMark().isEmpty();
+                        continue;
+                    } else if (cell.isEmpty() && dialect.empty() == Dialect.Empty.TEXT) {
+                        emptyTexts = emptyTexts.isEmpty() ? new HashSet<>() : emptyTexts;
+                        emptyTexts.add(column);
+                    }
                     file.requireText(line, cell);
                     isEmpty &= cell.isBlank();
+                    cells.set(column, dialect.unescape(cell));
                 }
-                if (!isEmpty && !visitor.test(new Row(line, Arrays.asList(record.values()), wasEmpty))) {
-                    return;
+                long lastLine = parser.getCurrentLineNumber();
+                if (!isEmpty && !visitor.test(new Row(line, cells, wasEmpty, emptyTexts, lastLine > line))) {
+                    return false;
                 }
                 wasEmpty = isEmpty;
-                line = parser.getCurrentLineNumber() + 1;
+                line = lastLine + 1;
             }
         } catch (UncheckedIOException failure) {
             if (!(failure.getCause() instanceof CSVException)) {
@@ -335,8 +421,9 @@ final class CsvTable {
             } else if (refusesWrongQuotes) {
                 throw file.badLine(
                         line,
-                        "a quoted cell does not end where it should. A quotation mark within one is written twice");
+                        "a quoted cell does not end where it should. A quotation mark within one is written twice. Otherwise give --quotes none, or for MySQL's \\\" give --escapes backslash");
             }
         }
+        return true;
     }
 }

@@ -27,6 +27,10 @@ enum DecimalMark {
         };
     }
 
+    char sign() {
+        return mark;
+    }
+
     /** Returns null for text that is no number with this mark. */
     @Nullable
     BigDecimal read(String text) {

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.KeyRange;
@@ -13,22 +14,27 @@ import java.util.function.Consumer;
  * @param keyTypeCheck throws if a share has the collection with another type of key
  */
 record Entries(String share, List<Change.Put> puts, Consumer<Pages> keyTypeCheck, Conflicts conflicts) implements Step {
-    static long bytesOf(Change.Put put) {
-        return (long) put.key().length() + put.object().length;
+    @Override
+    public Key end() {
+        return puts.get(puts.size() - 1).key().successor();
     }
 
     @Override
     public long bytes() {
-        return puts.stream().mapToLong(Entries::bytesOf).sum();
+        return puts.stream().mapToLong(Step::bytesOf).sum();
     }
 
-    /** Its reads keep it from overwriting what an application has written since the plan was made. */
+    @Override
+    public long items() {
+        return 2L * puts.size();
+    }
+
     @Override
     public void write(ShareWriter writer) {
         keyTypeCheck.accept(writer.base().pages());
         var range =
-                new KeyRange(puts.get(0).key(), puts.get(puts.size() - 1).key().successor());
-        if (conflicts.rule() == ShareLoader.OnConflict.OVERWRITE) {
+                new KeyRange(puts.get(0).key(), end());
+        if (conflicts.rule() == Conflicts.Rule.OVERWRITE) {
             puts.forEach(writer::write);
         } else if (writer.base().pages().firstIn(range) == null) {
             writer.dependOn(range);
@@ -40,12 +46,5 @@ record Entries(String share, List<Change.Put> puts, Consumer<Pages> keyTypeCheck
                 }
             }
         }
-    }
-
-    @Override
-    public List<Step> split() {
-        return puts.stream()
-                .<Step>map(put -> new Entries(share, List.of(put), keyTypeCheck, conflicts))
-                .toList();
     }
 }

@@ -15,4 +15,7 @@ interface EntrySource {
     record Line(long number, int length, Supplier<JsonEntry> entry) {}
 
     void forEach(Consumer<Line> action) throws IOException;
+
+    /** Says how it reads the file, so that the user can see a wrong choice. An export leaves no choice. */
+    default void addTo(Plan plan) {}
 }

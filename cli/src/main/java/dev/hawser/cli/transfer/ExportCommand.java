@@ -55,6 +55,13 @@ public final class ExportCommand extends PrintingCommand {
             if (shares.isEmpty()) {
                 throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
             }
+            for (ListedShare share : shares) {
+                if (LoadNote.allIn(spool, share).stream().anyMatch(note -> note.filler() != 0)) {
+                    throw new IllegalStateException(
+                            "The share '%s' was closed by an import or a restore at the export's moment. Export it once it is open."
+                                    .formatted(share.name()));
+                }
+            }
             var values = new TypedJson(referenced::toShow);
             for (ListedShare share : shares) {
                 Pages objects = LoadNote.removeAllFrom(spool.read(share));

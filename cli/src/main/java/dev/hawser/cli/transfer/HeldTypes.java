@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import java.util.UUID;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.client.backup.Spool;
@@ -35,18 +36,15 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
     static List<HeldTypes> find(
             List<String> fields, List<String> parts, Spool spool, Hawser hawser, Generations generations) {
         List<HeldTypes> found = new ArrayList<>();
-        for (List<ListedShare> batch : ShareLoader.batchesOf(spool)) {
+        for (List<ListedShare> batch : Batches.bySize(spool.shares(), spool)) {
             List<ListedShare> existing = batch.stream()
                     .filter(share -> generations.exists(share.name()))
                     .toList();
             if (!existing.isEmpty() && (!fields.isEmpty() || parts.size() > 1)) {
                 List<Share> opened =
-                        hawser.open(existing.stream().map(ListedShare::name).toList());
+generations.open(existing);
                 for (ListedShare share : existing) {
-                    Pages held = ((RawSnapshot) hawser.snapshot())
-                            .reader(share.name())
-                            .base()
-                            .pages();
+                    Pages held = Batches.heldIn(hawser, share.name());
                     found.addAll(compare(share.name(), fields, parts, held, spool.read(share)));
                 }
                 opened.forEach(Share::close);

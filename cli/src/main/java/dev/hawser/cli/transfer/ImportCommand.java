@@ -1,5 +1,8 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.HawserClient;
+import java.util.List;
 import dev.hawser.Hawser;
 import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.ConnectOptions;
@@ -28,10 +31,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        header = "Load the lines of JSON that 'hawser export' prints, or a table in CSV.",
+        header = "Load the lines of JSON that 'hawser export' prints, a table in CSV, a database's dump, or JSON records.",
         description =
-                "It checks the whole file before it writes anything, and creates the shares that are missing. It writes only what the cluster"
-                        + " lacks, in many transactions. So if it is interrupted, run it again. It needs room for the data in TMPDIR.")
+                "It checks the whole file before it writes anything, and prints its plan for a table. New shares stay closed until"
+                        + " they are whole, and those in use get one commit. If it is interrupted, run it again. It needs room for the data in TMPDIR.")
 public final class ImportCommand extends PrintingCommand {
     private static final Duration DEADLINE = Duration.ofMinutes(2);
 
@@ -50,12 +53,28 @@ public final class ImportCommand extends PrintingCommand {
     private boolean keepsExisting;
 
     @Option(
+            names = "--in-steps",
+            description = "If the changes to shares that are in use do not fit into one commit, make several. Applications see each.")
+    private boolean inSteps;
+
+    @Option(
+            names = "--again",
+            description = "Import a file that has been imported before. This brings back what has been deleted since.")
+    private boolean again;
+
+    @Option(
             names = "--encoding",
             paramLabel = "NAME",
             description = "Such as windows-1252. By default UTF-8, or what a byte-order mark says.")
     private @Nullable Charset encoding;
 
-    @ArgGroup(exclusive = false, heading = "%nFor CSV, of which each row becomes a record in a map:%n")
+    @Option(names = "--dry-run", description = "Only check the file, and print the plan.")
+    private boolean isDryRun;
+
+    @Option(names = "--plan", paramLabel = "FILE", description = "Follow a plan that --dry-run has printed, in place of the options below.")
+    private @Nullable Path savedPlan;
+
+    @ArgGroup(exclusive = false, heading = "%nFor tables and plain JSON records, which become the entries of a map:%n")
     private @Nullable CsvOptions csv;
 
     @Override
@@ -66,17 +85,14 @@ public final class ImportCommand extends PrintingCommand {
             throw new IllegalArgumentException("Cannot read the file " + given + ".");
         } else if (overwrites && keepsExisting) {
             throw new IllegalArgumentException("Give only one of --overwrite and --keep-existing.");
+        } else if (savedPlan != null && csv != null) {
+            throw new IllegalArgumentException("With --plan, the options for tables belong into the plan.");
         }
         try (var scratch = new ScratchFile(ScratchFile.defaultFolder())) {
             Path readable = isStandardInput
                     ? saved(System.in)
                     : Files.isRegularFile(given) ? given : saved(Files.newInputStream(given));
             load(new TextFile(readable, isStandardInput ? "input" : given.toString(), encoding), scratch);
-        } catch (ShareLoader.ConflictException conflict) {
-            throw new IllegalStateException(
-                    conflict.getMessage()
-                            + " Give --overwrite to take the file's values, or --keep-existing to keep the cluster's.",
-                    conflict);
         } catch (IOException failure) {
             throw new IllegalStateException("Cannot import " + given + ": " + failure, failure);
         }
@@ -95,66 +111,79 @@ public final class ImportCommand extends PrintingCommand {
     }
 
     private void load(TextFile file, ScratchFile scratch) throws IOException {
-        try (Hawser hawser = cluster.builder().deadline(DEADLINE).connect()) {
+        try (var hawser = (HawserClient) cluster.builder().deadline(DEADLINE).connect()) {
             EntrySource source = sourceOf(file);
-            Spool spool = scratch.newSpool();
-            var staging = new Staging(file, source, spool);
-            long entries = staging.run();
-            if (spool.shares().isEmpty()) {
+            Staging staged = new Staging(file, source, scratch.newSpool()).run();
+            if (staged.spool().shares().isEmpty()) {
                 // An export that has failed leaves such a file.
                 throw new IllegalArgumentException(file.name() + " has nothing to import.");
             }
-            var generations = new Generations(
-                    hawser,
-                    Stream.concat(spool.shares().stream().map(ListedShare::name), staging.referencedShares().stream())
-                            .toList());
+            var importer = new Importer(hawser, staged, again);
             if (source instanceof CsvEntries table
-                    && table.agreeWith(
-                            HeldTypes.find(table.inferredFields(), table.keyNames(), spool, hawser, generations))) {
-                out().println(table.describeAdapted());
-                spool = scratch.newSpool();
-                entries = new Staging(file, table, spool).run();
+                    && table.agreeWith(HeldTypes.find(
+                            table.inferredFields(), table.keyNames(), staged.spool(), hawser, importer.generations()))) {
+                staged = new Staging(file, table, scratch.newSpool()).run();
             }
-            out().printf("The file has %,d objects, and no bad line.%n", entries);
-            var loader = new ShareLoader(
-                    hawser,
-                    "import",
-                    spool,
-                    overwrites
-                            ? ShareLoader.OnConflict.OVERWRITE
-                            : keepsExisting ? ShareLoader.OnConflict.KEEP : ShareLoader.OnConflict.REFUSE);
-            UnaryOperator<Reference> complete = reference -> reference.generation() == TypedJson.CURRENT_GENERATION
-                    ? new Reference(reference.share(), generations.of(reference.share()), reference.key())
-                    : reference;
-            loader.load(generations, staging.referencedShares().isEmpty() ? null : complete)
-                    .sentences()
-                    .forEach(out()::println);
-            out().printf(
-                            "Imported %,d objects into %,d shares.%n",
-                            entries, spool.shares().size());
+            printPlan(source, staged.entries());
+            if (isDryRun) {
+                return;
+            }
+            write(importer, staged.spool(), hawser);
+            out().printf("Imported %,d objects into %,d shares.%n", staged.entries(), staged.spool().shares().size());
+        }
+    }
+
+    /** All that it prints is a plan that --plan takes. */
+    private void printPlan(EntrySource source, long entries) {
+        var plan = new Plan();
+        if (!(source instanceof JsonLines)) {
+            plan.note("The plan. To correct it, give other options, or save it with --dry-run, edit it, and give it with --plan.");
+        }
+        source.addTo(plan);
+        out().print(plan.note("The file has %,d objects, and no bad line.".formatted(entries)));
+        out().flush();
+    }
+
+    private void write(Importer importer, Spool spool, HawserClient hawser) {
+        var conflicts = new Conflicts(
+                overwrites ? Conflicts.Rule.OVERWRITE : keepsExisting ? Conflicts.Rule.KEEP : Conflicts.Rule.REFUSE);
+        try {
+            importer.load(spool, new BulkWriter(hawser, "import"), conflicts, hawser.commitLimit(), inSteps).forEach(out()::println);
+        } catch (RuntimeException stopped) {
+            List<String> closed = importer.closedShares();
+            if (!closed.isEmpty()) {
+                err().printf(
+                        "hawser: %,d new shares, such as '%s', stay closed until this file has been imported. To give it up, or to import a"
+                                + " mended file, run 'hawser discard' on them.%n",
+                        closed.size(), closed.get(0));
+            }
+            throw stopped;
         }
     }
 
     private EntrySource sourceOf(TextFile file) throws IOException {
-        if (!isJson(file)) {
-            var entries = new CsvEntries(file, csv == null ? new CsvOptions() : csv);
-            out().println(entries.describe());
-            return entries;
-        } else if (csv != null) {
-            throw new IllegalArgumentException("The options for CSV do not apply to " + file.name()
-                    + ". Each line of JSON has its own share, collection and key.");
+        CsvOptions options = savedPlan == null ? csv : Plan.read(savedPlan);
+        String start = startOf(file);
+        boolean isArray = start.startsWith("[{") || start.equals("[]");
+        boolean isJson = file.name().matches("(?is).*\\.(nd)?jsonl?")
+                || ((isArray || start.isEmpty() || start.startsWith("{")) && !file.name().matches("(?is).*\\.[ct]sv"));
+        if (isJson && options == null && !start.startsWith("[")) {
+            return new JsonLines(file);
         }
-        return new JsonLines(file);
+        CsvOptions given = Objects.requireNonNullElseGet(options, CsvOptions::new);
+        return isJson ? new JsonRecords(file, given) : new CsvEntries(file, given);
     }
 
-    private static boolean isJson(TextFile file) throws IOException {
+    /** Returns the first two characters that are not white space. */
+    private static String startOf(TextFile file) throws IOException {
+        var start = new StringBuilder();
         try (BufferedReader in = file.open()) {
-            int first = in.read();
-            while (Character.isWhitespace(first)) {
-                first = in.read();
+            for (int next = in.read(); next >= 0 && start.length() < 2; next = in.read()) {
+                if (!Character.isWhitespace(next)) {
+                    start.append((char) next);
+                }
             }
-            return file.name().matches("(?is).*\\.(nd)?jsonl?")
-                    || ((first == '{' || first < 0) && !file.name().matches("(?is).*\\.[ct]sv"));
         }
+        return start.toString();
     }
 }

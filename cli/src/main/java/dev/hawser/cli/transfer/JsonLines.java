@@ -43,14 +43,19 @@ record JsonLines(TextFile file) implements EntrySource {
                 // An export of 0.4.0 shows a stored null like this.
                 entry.putObject("value").put("$object", Base64.getEncoder().encodeToString(Fields.of("", Values.NULL)));
             }
+            if (line.isObject() && !line.has("share")) {
+                throw new IllegalArgumentException(
+                        "\"share\" is missing. For plain records, say where they go, as in --share yard/A --collection slots --key slot");
+            }
             return JsonEntry.of(line);
         } catch (JsonProcessingException malformed) {
-            // The rest of the library's message is about its own settings.
-            String what = malformed.getOriginalMessage().split(": | \\(start marker| \\(bound as| for `", 2)[0];
-            String where = malformed.getLocation() == null
-                    ? ""
-                    : " at column " + malformed.getLocation().getColumnNr();
-            throw new IllegalArgumentException("each line must be one whole JSON object. " + what + where, malformed);
+            throw new IllegalArgumentException("each line must be one whole JSON object. " + describe(malformed), malformed);
         }
+    }
+
+    static String describe(JsonProcessingException malformed) {
+        // The rest of the library's message is about its own settings.
+        String what = malformed.getOriginalMessage().split(": | \\(start marker| \\(bound as| for `", 2)[0];
+        return malformed.getLocation() == null ? what : what + " at column " + malformed.getLocation().getColumnNr();
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareWriter;
@@ -12,7 +13,17 @@ record LeasedEntry(String share, UnheldLease lease, Consumer<Pages> keyTypeCheck
     /** A note's key has the entry's in hexadecimal. */
     @Override
     public long bytes() {
-        return Entries.bytesOf(lease.entry()) + 2L * lease.entry().key().length() + NOTE_BYTES;
+        return Step.bytesOf(lease.entry()) + 2L * lease.entry().key().length() + NOTE_BYTES;
+    }
+
+    @Override
+    public long items() {
+        return 3;
+    }
+
+    @Override
+    public Key end() {
+        return lease.entry().key().successor();
     }
 
     @Override

@@ -1,90 +1,150 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.client.copy.Pages;
-import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.keys.Key;
+import java.util.ArrayList;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.values.Values;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
+import dev.hawser.kernel.objects.Fields;
 import java.util.HexFormat;
-import java.util.Locale;
+import dev.hawser.client.collections.InOrder;
+import java.util.Iterator;
+import dev.hawser.kernel.keys.Key;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.Map;
+import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
-
+import java.util.Objects;
+import dev.hawser.client.copy.Pages;
+import java.util.function.Predicate;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.client.backup.Spool;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import dev.hawser.kernel.values.Values;
 /**
- * Records in a share that one of its lists or queues has been begun from certain items, and is not finished. The commit with the first
- * items writes it, and the commit with the last deletes it. The items alone cannot tell that from the finished load of a shorter file.
+ * What an import or a restore has done in one share. It is an entry of the share's map {@code $imports}, under an id that stands for what is
+ * loaded. So it commits with the data, and is in every backup that has the data.
+ *
+ * @param run counts how often the same file has been imported on purpose, from 1. A restore has 0
+ * @param filler the number under which the share is closed, or 0 once applications may use it
+ * @param next in a share that is in use, the key from which an unfinished import goes on
  */
-final class LoadNote {
-    private static final CollectionKey NOTES = CollectionKey.of("$imports", CollectionKind.STRING_MAP);
-    private static final String FIELD = "unfinishedSha256";
+public record LoadNote(State state, long run, long filler, Key next) {
+    static final String MAP = "$imports";
 
-    private final Key key;
-    private final CollectionKey collection;
-    private final Pages items;
-    private byte @Nullable [] object;
+    private static final CollectionKey NOTES = CollectionKey.of(MAP, CollectionKind.STRING_MAP);
+    private static final String STATE = "loadState";
 
-    LoadNote(CollectionKey collection, Pages items) {
-        key = NOTES.keyOf(collection.kind().name().toLowerCase(Locale.ROOT) + "/" + collection.name());
-        this.collection = collection;
-        this.items = items;
+    /** Release 0.5.0 left a note with this field beside an unfinished list or queue. */
+    private static final String FORMER_FIELD = "unfinishedSha256";
+
+    private static final int ID_BYTES = 16;
+
+    /** How far the load has come. */
+    public enum State {
+        UNFINISHED,
+        /** A restore has filled the share, which stays closed until an operator reopens it. */
+        HELD,
+        FINISHED
     }
 
-    /** A note is not data, so it is neither exported nor loaded. */
-    static Pages removeAllFrom(Pages share) {
-        return share.with(Item.objectsIn(share, NOTES.range())
-                .filter(note -> Fields.find(note.object(), FIELD) != null)
-                .<Change>map(note -> new Change.Delete(note.key()))
-                .toList());
+    static LoadNote finished(long run) {
+        return new LoadNote(State.FINISHED, run, 0, Key.EMPTY);
     }
 
-    boolean isIn(Pages share) {
-        return matches(share.get(key));
+    /** Tells whether the share is closed, and not yet whole. */
+    public boolean isBeingFilled() {
+        return state == State.UNFINISHED && filler != 0;
+    }
+
+    /** Returns the id for what the digest has been given. */
+    public static String idOf(MessageDigest digest) {
+        return HexFormat.of().formatHex(digest.digest(), 0, ID_BYTES);
+    }
+
+    /** Returns null unless the object is a note. */
+    public static @Nullable LoadNote in(Key key, byte @Nullable [] object) {
+        if (object == null || !NOTES.range().contains(key) || Fields.find(object, STATE) == null) {
+            return null;
+        }
+        return new LoadNote(
+                State.valueOf(Values.toString(field(object, STATE))),
+                Values.toLong(field(object, "run")),
+                Values.toLong(field(object, "filler")),
+                Key.wrap(HexFormat.of().parseHex(Values.toString(field(object, "next")))));
+    }
+
+    private static Slice field(byte[] object, String name) {
+        return Objects.requireNonNull(Fields.find(object, name), name);
+    }
+
+    /** Returns a share's notes by their ids. */
+    public static Map<String, LoadNote> allIn(Pages share) {
+        Map<String, LoadNote> notes = new TreeMap<>();
+        InOrder.scan(share, NOTES.range(), (key, object) -> {
+            LoadNote note = in(key, object);
+            if (note != null) {
+                notes.put(NOTES.textOf(key), note);
+            }
+        });
+        return notes;
+    }
+
+    /** Returns the notes of a spooled share, and reads no further than those. */
+    public static List<LoadNote> allIn(Spool spool, ListedShare share) {
+        List<LoadNote> notes = new ArrayList<>();
+        for (Iterator<Change.Put> objects = spool.objectsOf(share); objects.hasNext(); ) {
+            Change.Put put = objects.next();
+            LoadNote note = in(put.key(), put.object());
+            if (note != null) {
+                notes.add(note);
+            } else if (put.key().compareTo(NOTES.range().to()) >= 0) {
+                break;
+            }
+        }
+        return notes;
+    }
+
+    /** The transaction then depends on all of them. */
+    static Map<String, LoadNote> readAll(ShareWriter writer) {
+        writer.dependOn(NOTES.range());
+        return allIn(writer.base().pages());
     }
 
     /** The transaction then depends on the answer. */
-    boolean isReadBy(ShareWriter writer) {
-        return matches(writer.get(key));
+    static @Nullable LoadNote read(ShareWriter writer, String id) {
+        return in(NOTES.keyOf(id), writer.get(NOTES.keyOf(id)));
     }
 
-    void write(ShareWriter writer) {
-        writer.write(new Change.Put(key, object()));
+    /** A note is not data, so it is neither exported nor imported. */
+    static Pages removeAllFrom(Pages share) {
+        return removeFrom(share, note -> true);
     }
 
-    /** Deletes the collection's note, whichever load has written it. */
-    void deleteAny(ShareWriter writer) {
-        if (writer.get(key) != null) {
-            writer.write(new Change.Delete(key));
-        }
+    static Pages removeFrom(Pages share, Predicate<LoadNote> isUnwanted) {
+        List<Change> deletions = new ArrayList<>();
+        InOrder.scan(share, NOTES.range(), (key, object) -> {
+            LoadNote note = in(key, object);
+            if (note == null ? Fields.find(object, FORMER_FIELD) != null : isUnwanted.test(note)) {
+                deletions.add(new Change.Delete(key));
+            }
+        });
+        return share.with(deletions);
     }
 
-    private boolean matches(byte @Nullable [] stored) {
-        return stored != null && Arrays.equals(stored, object());
+    static void delete(ShareWriter writer, String id) {
+        writer.write(new Change.Delete(NOTES.keyOf(id)));
     }
 
-    private synchronized byte[] object() {
-        if (object == null) {
-            object = Fields.of(FIELD, Values.ofString(HexFormat.of().formatHex(digest())));
-        }
-        return object;
-    }
-
-    private byte[] digest() {
-        try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            Item.objectsIn(items, collection.range())
-                    .forEach(item -> digest.update(new ByteWriter()
-                            .writeBytes(item.key().bytes())
-                            .writeBytes(item.object())
-                            .toArray()));
-            return digest.digest();
-        } catch (NoSuchAlgorithmException impossible) {
-            throw new AssertionError(impossible);
-        }
+    void write(ShareWriter writer, String id) {
+        byte[] object = Stream.of(
+                        Fields.of(STATE, Values.ofString(state.name())),
+                        Fields.of("run", Values.ofLong(run)),
+                        Fields.of("filler", Values.ofLong(filler)),
+                        Fields.of("next", Values.ofString(HexFormat.of().formatHex(next.bytes()))))
+                .reduce(Fields.NONE, Fields::merge);
+        writer.write(new Change.Put(NOTES.keyOf(id), object));
     }
 }

@@ -1,5 +1,11 @@
 package dev.hawser.cli.transfer;
 
+import java.nio.ByteBuffer;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.commit.Fingerprints;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.kernel.bytes.Slice;
@@ -36,6 +42,7 @@ final class Staging {
 
     private final class Staged {
         final ListedShare share;
+        final byte[] nameBytes;
         final Consumer<Change> changes;
 
         /** By their prefixes, the lengths of the lists and queues. */
@@ -45,6 +52,7 @@ final class Staging {
 
         Staged(String name) {
             share = new ListedShare(shares.size(), name, 0);
+            nameBytes = Values.utf8(name);
             changes = spool.addCopy(share);
         }
 
@@ -68,6 +76,8 @@ final class Staging {
     private List<EntrySource.Line> chunk = new ArrayList<>();
     private int chunkChars;
     private long entries;
+    private final MessageDigest digest = Fingerprints.sha256();
+    private @Nullable String id;
 
     Staging(TextFile file, EntrySource source, Spool spool) {
         this.file = file;
@@ -75,8 +85,8 @@ final class Staging {
         this.spool = spool;
     }
 
-    /** Fills the spool, and returns the number of entries. */
-    long run() throws IOException {
+    /** Fills the spool. */
+    Staging run() throws IOException {
         source.forEach(line -> {
             chunk.add(line);
             chunkChars += line.length();
@@ -90,7 +100,21 @@ final class Staging {
                 refuseRepeatedKey(staged.share.name());
             }
         }
+        id = LoadNote.idOf(digest);
+        return this;
+    }
+
+    Spool spool() {
+        return spool;
+    }
+
+    long entries() {
         return entries;
+    }
+
+    /** Returns what stands for the file's objects, whatever its name, encoding or line ends. */
+    String id() {
+        return Objects.requireNonNull(id);
     }
 
     /** Returns the shares whose generations references have yet to be given. */
@@ -138,6 +162,9 @@ final class Staging {
     private void stage(JsonEntry entry) {
         Staged share = shares.computeIfAbsent(entry.share(), Staged::new);
         Key key = entry.key();
+        addToDigest(share.nameBytes);
+        addToDigest(key == null ? Fields.NONE : key.bytes());
+        addToDigest(entry.object());
         if (key == null) {
             return;
         }
@@ -151,6 +178,11 @@ final class Staging {
                     .forEach(share::put);
         }
         share.put(new Change.Put(key, entry.object()));
+    }
+
+    private void addToDigest(byte[] part) {
+        digest.update(ByteBuffer.allocate(Integer.BYTES).putInt(part.length).array());
+        digest.update(part);
     }
 
     /** Reads the file again, as keeping every key's line would cost each import the memory. */
@@ -172,7 +204,7 @@ final class Staging {
                                             earlier,
                                             CollectionKey.describe(key),
                                             share,
-                                            source instanceof CsvEntries
+                                            !(source instanceof JsonLines)
                                                     ? ", or name the columns that tell rows apart with --key"
                                                     : ""));
                 }

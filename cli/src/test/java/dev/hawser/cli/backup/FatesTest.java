@@ -56,7 +56,7 @@ class FatesTest {
                 """),
         RESTORED("""
                 Directory: revocations indexes
-                ShareEntry: generation
+                ShareEntry: generation filler
                 GroupState: uniqueIndexes consumers
                 """),
         /** Leases are among the objects, but an import or a restore gives them tokens that nobody holds. A recovery keeps those. */

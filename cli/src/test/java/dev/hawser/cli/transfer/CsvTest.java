@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.Arguments;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Reference;
@@ -66,11 +68,20 @@ class CsvTest {
             t.csv | May,~,~key,to~a,Bonn~June,~,~key,to        | line 5:          | --header 3       | a={"to":"Bonn"} June={}
             t.csv | key,ok~a,true~b,false~c,n/a                | line 4: 'n/a'    | --type ok=text   | a={"ok":"true"} b={"ok":"false"} c={"ok":"n/a"}
             t.csv | key,n~a,1~Total ,1                         | row of totals    | --type key=text  | a={"n":1} Total ={"n":1}
+            t.tsv | key>n~a>"~b>x~c>"                          | line 2: a quoted cell goes | --quotes none | a={"n":"\\""} b={"n":"x"} c={"n":"\\""}
+            t.csv | key;n;m~a;";1~b;x;2~c;";3                  | line 2: a quoted cell goes | --quotes none | a={"n":"\\"","m":1} b={"n":"x","m":2} c={"n":"\\"","m":3}
+            t.tsv | key>n~a>"fragile"                          | line 2:          | --quotes none    | a={"n":"\\"fragile\\""}
+            t.tsv | key>n~a>C:\\new                             | line 2:          | --escapes none   | a={"n":"C:\\\\new"}
+            t.tsv | key>n~a>one\\ntwo                           | line 2:          | --escapes backslash | a={"n":"one\\ntwo"}
+            t.tsv | key>n~a>NULL~b>NULL~c>9                    | line 2: NULL     | --null NULL      | a={} b={} c={"n":9}
+            t.csv | key,n,m~a,\\N,                              | line 2:          | --null=          | a={"n":"\\\\N"}
+            t.tsv | a>Ulm~b>\\N                                 | line 1:          | --columns key,to | a={"to":"Ulm"} b={}
+            t.csv | ,key,n~0,a,1~2,b,2                         | line 2:          | --columns ,key,n --header 1 | a={"n":1} b={"n":2}
             t.csv | key,n~a,1~a ,2                             | line 3:          | --type key=text  | a={"n":1} a ={"n":2}
             """)
     void aDoubtIsNamedWithTheOptionThatSettlesIt(
             String name, String table, String error, String option, String expected) throws IOException {
-        assertThatThrownBy(() -> read(name, table, null)).hasMessageContainingAll(error, option.split(" ", -1)[0]);
+        assertThatThrownBy(() -> read(name, table, null)).hasMessageContainingAll(error, option.split("[ =]", -1)[0]);
         assertEntries(read(name, table, option), expected);
     }
 
@@ -85,6 +96,12 @@ class CsvTest {
             t.csv | slot,to~~a,Ulm~~b,Bonn                          | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
             t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":{"$decimal":"12.50"},"t":1.234} b={"eur":{"$decimal":"3.25"},"t":2}
             t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
+            t.tsv | key>n~a>"fragile"cargo~b>5"                     | a={"n":"\\"fragile\\"cargo"} b={"n":"5\\""}
+            t.csv | key,dir~a,C:\\temp\\new                           | a={"dir":"C:\\\\temp\\\\new"}
+            t.csv | key,sex,unit~a,f,t~b,f,t~c,m,t                  | a={"sex":"f","unit":"t"} b={"sex":"f","unit":"t"} c={"sex":"m","unit":"t"}
+            t.csv | "key","to"~"a",""~"b"," "                       | a={} b={"to":" "}
+            t.csv | ,slot,n~0,a,1~1,b,2                             | a={"slot":"a","n":1} b={"slot":"b","n":2}
+            t.csv | key,"it's \\=#",ü~a,1,2                           | a={"it's \\\\=#":1,"ü":2}
             t.csv | key,$decimal~a,1                                | a={"$record":{"$decimal":1}}
             """)
     void aTableThatLeavesNoDoubtNeedsNoOption(String name, String table, String expected) throws IOException {
@@ -118,6 +135,33 @@ class CsvTest {
                 .hasMessageContaining("--header 3");
     }
 
+    /** PostgreSQL and MySQL have written these forms of one table, apart from the line ends. */
+    static Stream<Arguments> dumps() {
+        String columns = "--columns key,kg,reefer,note";
+        String text = "a>\\N>t>two\\nlines\\tx~b>900>f>\"~c>\\N>\\N>C:\\\\new~d>\\N>t>\"~e>\\N>t>~f>\\N>t> ~g>\\N>t>\\\\N~h>\\N>t>\\N";
+        String mysql = "a>\\N>1>two\\\nlines\\>x~b>900>0>\"~c>\\N>\\N>C:\\\\new~d>\\N>1>\"~e>\\N>1>~f>\\N>1> ~g>\\N>1>\\\\N~h>\\N>1>\\N";
+        return Stream.of(
+                Arguments.of("key>kg>reefer>note~" + text, null),
+                Arguments.of(text, columns),
+                Arguments.of(
+                        "key,kg,reefer,note~a,,t,\"two\nlines>x\"~b,900,f,\"\"\"\"~c,,,C:\\new~d,,t,\"\"\"\"~e,,t,\"\"~f,,t, ~g,,t,\\N~h,,t,",
+                        "--null="),
+                Arguments.of(mysql, columns + " --type reefer=boolean"),
+                Arguments.of(
+                        "\"a\",\\N,1,\"two\\\nlines>x\"~\"b\",900,0,\"\\\"\"~\"c\",\\N,\\N,\"C:\\\\new\"~\"d\",\\N,1,\"\\\"\"~\"e\",\\N,1,\"\""
+                                + "~\"f\",\\N,1,\" \"~\"g\",\\N,1,\"\\\\N\"~\"h\",\\N,1,\\N",
+                        columns + " --type reefer=boolean --escapes backslash"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("dumps")
+    void aDatabasesDumpKeepsItsNullsEscapesQuotesAndBooleans(String table, @Nullable String options) throws IOException {
+        assertEntries(read("dump", table, options), """
+                a={"reefer":true,"note":"two\\nlines\\tx"} b={"kg":900,"reefer":false,"note":"\\""} c={"note":"C:\\\\new"} \
+                d={"reefer":true,"note":"\\""} e={"reefer":true,"note":""} f={"reefer":true,"note":" "} \
+                g={"reefer":true,"note":"\\\\N"} h={"reefer":true}""");
+    }
+
     @Test
     void versionsThatAllHaveTwoDecimalsKeepTheirLastZero() throws IOException {
         assertThat(read("t.csv", "key,v~a,1.10~b,1.11", null)
@@ -141,7 +185,7 @@ class CsvTest {
         String table = "key,t~a,24.512~b,8";
 
         assertEntries(read("t.csv", table, null), "a={\"t\":\"24.512\"} b={\"t\":\"8\"}");
-        assertThat(open("t.csv", table, null).describe()).contains("'24.512'", "--decimal-mark");
+        assertThat(plan(open("t.csv", table, null))).contains("'24.512'", "Give --decimal-mark");
         assertEntries(read("t.csv", table, "--decimal-mark ."), "a={\"t\":24.512} b={\"t\":8}");
         assertEntries(read("t.csv", table, "--decimal-mark ,"), "a={\"t\":24512} b={\"t\":8}");
         assertThatThrownBy(() -> read("t.csv", table, "--type t=number"))
@@ -190,7 +234,7 @@ class CsvTest {
 
     @Test
     void aRepeatedHeaderIsNamed() throws IOException {
-        assertThat(open("t.csv", "key,n~a,1~key,n~b,2", null).describe()).contains("Line 3");
+        assertThat(plan(open("t.csv", "key,n~a,1~key,n~b,2", null))).contains("Line 3");
     }
 
     @Test
@@ -224,12 +268,12 @@ class CsvTest {
             String told;
             List<JsonNode> withoutOptions = List.of();
             try {
-                told = open("t.csv", table.toString(), null).describe();
+                told = plan(open("t.csv", table.toString(), null));
                 withoutOptions = read("t.csv", table.toString(), null);
             } catch (IllegalArgumentException doubt) {
                 told = doubt.toString();
             }
-            boolean isInDoubt = told.contains("--decimal-mark");
+            boolean isInDoubt = told.contains("Give --decimal-mark");
             inDoubt += isInDoubt ? 1 : 0;
             List<JsonNode> entries = read(
                     "t.csv",
@@ -274,10 +318,24 @@ class CsvTest {
         }
     }
 
-    /** Returns the lines that an export of the table would have. */
+    /** Returns the lines that an export of the table would have. Its printed plan must give the same, whatever the file's name. */
     private List<JsonNode> read(String name, String table, @Nullable String options) throws IOException {
+        CsvEntries entries = open(name, table, options);
+        List<JsonNode> lines = linesOf(entries);
+        CsvOptions planned = Plan.read(Files.writeString(path.resolveSibling("plan"), plan(entries)));
+        assertThat(linesOf(new CsvEntries(new TextFile(path, "other", null), planned))).as(plan(entries)).isEqualTo(lines);
+        return lines;
+    }
+
+    private static String plan(CsvEntries entries) {
+        var plan = new Plan();
+        entries.addTo(plan);
+        return plan.toString();
+    }
+
+    private static List<JsonNode> linesOf(CsvEntries entries) throws IOException {
         List<JsonNode> lines = new ArrayList<>();
-        open(name, table, options).forEach(line -> {
+        entries.forEach(line -> {
             JsonEntry entry;
             try {
                 entry = line.entry().get();
@@ -298,6 +356,12 @@ class CsvTest {
         Files.writeString(
                 path, table.replace("~", "\r\n").replace('^', '\uFEFF').replace('>', '\t'));
         String[] arguments = ("--share s" + (options == null ? "" : " " + options)).split(" ", -1);
-        return new CsvEntries(new TextFile(path, name, null), CommandLine.populateCommand(new CsvOptions(), arguments));
+        return new CsvEntries(new TextFile(path, name, null), options(arguments));
+    }
+
+    private static CsvOptions options(String[] arguments) {
+        var options = new CsvOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+        return options;
     }
 }

@@ -67,6 +67,16 @@ class AccessTest {
     }
 
     @Test
+    void onlyAWriterFillsAShareAndOnlyOnceAllServersKnowOfClosedShares() {
+        clerk.say(new Open(2, List.of("berth"), false, 7));
+        assertThat(failure()).isEqualTo(Code.FORBIDDEN);
+
+        scene.catalog.clusterVersion = 10;
+        clerk.say(new Open(3, List.of("yard"), true, 7));
+        assertThat(failure()).isEqualTo(Code.INVALID);
+    }
+
+    @Test
     void aStrangersFirstPacketMustBeItsHello() {
         var stranger = new ScriptedProcess(scene);
         stranger.say();

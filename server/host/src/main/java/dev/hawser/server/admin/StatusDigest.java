@@ -344,7 +344,7 @@ final class StatusDigest {
         if (!filling.isEmpty()) {
             problems.add(
                     ("an import or a restore keeps %d shares closed, such as %s, and the feeds and indexes that cover them wait."
-                                    + " If it was interrupted, run it again or delete them. After a restore, run 'hawser reopen'")
+                                    + " If it was interrupted, run it again, or run 'hawser discard'. After a restore, run 'hawser reopen'")
                             .formatted(
                                     filling.size(),
                                     String.join(", ", filling.subList(0, Math.min(5, filling.size())))));

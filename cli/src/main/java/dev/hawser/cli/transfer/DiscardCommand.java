@@ -1,0 +1,26 @@
+package dev.hawser.cli.transfer;
+
+import dev.hawser.kernel.wire.ClosedShare;
+import picocli.CommandLine.Command;
+import dev.hawser.cli.common.Futures;
+import java.util.HashSet;
+import dev.hawser.client.HawserClient;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.Set;
+@Command(
+        name = "discard",
+        header = "Delete the shares that an import or a restore has left closed.",
+        description = "Stop that command first. It takes the admin right on each, and leaves all other shares alone.")
+public final class DiscardCommand extends ClosedSharesCommand {
+    @Override
+    void apply(HawserClient hawser, List<ClosedShare> shares) {
+        for (List<ClosedShare> batch : Batches.of(shares)) {
+            // One that has been reopened since may have commits of applications.
+            Set<ClosedShare> stillClosed = new HashSet<>(hawser.closedShares());
+            List<ListedShare> doomed = batch.stream().filter(stillClosed::contains).map(ClosedShare::share).toList();
+            doomed.stream().map(share -> hawser.deleteAsync(share.name(), share.id())).toList().forEach(Futures::await);
+            doomed.forEach(share -> out().println("Deleted '" + share.name() + "'."));
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package dev.hawser.cli.transfer;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.kernel.objects.Change;
+import java.util.function.Consumer;
+import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.cli.common.LeasedKeys;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.kernel.values.Reference;
+import java.util.Set;
+import dev.hawser.Share;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.backup.Spool;
+import java.util.function.UnaryOperator;
+import dev.hawser.cli.common.UnheldLease;
+/**
+ * Creates shares closed, and fills them in many transactions. No application can use them meanwhile, so a later run simply writes what they
+ * lack. Each transaction reads the share's {@link LoadNote}, so one that comes after the end of another run writes nothing.
+ */
+public final class Filling {
+    /** All restores fill under this number, so that one can fill a share which another has created for a reference. */
+    public static final long BY_A_RESTORE = 1;
+
+    /** The id of the note in such a share, while it is empty. */
+    private static final String PLACEHOLDER = "placeholder";
+
+    /** With more shares waiting for their transactions, it would come near what a session may have open. */
+    private static final int MOST_SHARES_IN_FLIGHT = 1_024;
+
+    private final HawserClient hawser;
+    private final BulkWriter writes;
+    private final Generations generations;
+    private final LoadNote begun;
+
+    /** By their names, the ids of the notes of the shares that it fills. */
+    private final Map<String, String> ids;
+
+    private final List<Consumer<RawTransaction>> pending = new ArrayList<>();
+    private long pendingBytes;
+    private int sharesInFlight;
+
+    /** The shares must be missing, or closed for the filler that the generations have. */
+    public Filling(HawserClient hawser, BulkWriter writes, Generations generations, Map<String, String> ids, long run) {
+        this.hawser = hawser;
+        this.writes = writes;
+        this.generations = generations;
+        this.ids = ids;
+        begun = new LoadNote(LoadNote.State.UNFINISHED, run, generations.filler(), Key.EMPTY);
+    }
+
+    /** Creates the shares that are missing. Each gets its note at once, so that a backup does not take it for an empty share. */
+    public void begin() {
+        createWithNotes(List.copyOf(ids.keySet()), (name, writer) -> {
+            String id = idIn(name);
+            Set<String> present = LoadNote.readAll(writer).keySet();
+            if (present.contains(id)) {
+                return;
+            } else if (present.equals(Set.of(PLACEHOLDER))) {
+                LoadNote.delete(writer, PLACEHOLDER);
+            } else if (!present.isEmpty()) {
+                throw new IllegalStateException(
+                        "The share '%s' is closed, and holds another restore. Give another name with --as, or run 'hawser discard' on it."
+                                .formatted(name));
+            }
+            begun.write(writer, id);
+        });
+    }
+
+    /** Creates shares that are only referred to, and that a later restore may fill. */
+    public void holdEmpty(List<String> names) {
+        createWithNotes(names, (name, writer) -> {
+            if (LoadNote.readAll(writer).isEmpty()) {
+                held().write(writer, PLACEHOLDER);
+            }
+        });
+    }
+
+    private void createWithNotes(List<String> names, BiConsumer<String, ShareWriter> body) {
+        for (List<String> batch : Batches.of(names)) {
+            generations.createClosed(batch);
+            editNotes(batch, body);
+        }
+    }
+
+    private void editNotes(List<String> names, BiConsumer<String, ShareWriter> body) {
+        Batches.withNotes(hawser, names, shares -> {
+            shares.forEach(generations::requireSame);
+            writes.submit(tx -> shares.forEach(share -> body.accept(share.name(), tx.writer(share.name()))));
+            writes.awaitAll();
+        });
+    }
+
+    /** Writes what its shares lack of those in the spool. Without a redirect, references stay as they are. */
+    public void fill(Spool spool, @Nullable UnaryOperator<Reference> redirect) {
+        List<ListedShare> own = spool.shares().stream()
+                .filter(share -> ids.containsKey(share.name()))
+                .toList();
+        for (List<ListedShare> batch : Batches.bySize(own, spool)) {
+            List<Share> opened = generations.open(batch);
+            for (ListedShare share : batch) {
+                // A restore keeps the notes of imports, so that those are still not repeated.
+                Pages objects = LoadNote.removeFrom(
+                        spool.read(share), note -> begun.run() > 0 || note.run() == 0);
+                fill(share.name(), Arrival.of(objects, redirect));
+            }
+            submitPending();
+            closeOnceWritten(opened);
+        }
+        writes.awaitAll();
+    }
+
+    private void fill(String share, Arrival wanted) {
+        Pages held = Batches.heldIn(hawser, share);
+        List<Change.Put> puts = new ArrayList<>();
+        for (PageCursor cursor = wanted.objects().scan(KeyRange.ORDINARY); cursor.next(); ) {
+            var put = new Change.Put(cursor.key(), cursor.value());
+            if (!Arrays.equals(held.get(put.key()), put.object())) {
+                puts.add(put);
+                pendingBytes += Step.bytesOf(put);
+            }
+            if (pendingBytes >= Step.BYTES) {
+                pending.add(writing(share, puts, wanted.leased()));
+                puts = new ArrayList<>();
+                submitPending();
+            }
+        }
+        if (!puts.isEmpty()) {
+            pending.add(writing(share, puts, wanted.leased()));
+        }
+    }
+
+    private Consumer<RawTransaction> writing(String share, List<Change.Put> puts, LeasedKeys leased) {
+        return tx -> {
+            ShareWriter writer = tx.writer(share);
+            if (begun.equals(LoadNote.read(writer, idIn(share)))) {
+                for (Change.Put put : puts) {
+                    UnheldLease lease = leased.leaseOf(put);
+                    if (lease == null) {
+                        writer.write(put);
+                    } else {
+                        lease.writeIfFree(writer);
+                    }
+                }
+            }
+        };
+    }
+
+    private void submitPending() {
+        List<Consumer<RawTransaction>> parts = List.copyOf(pending);
+        if (!parts.isEmpty()) {
+            writes.submit(tx -> parts.forEach(part -> part.accept(tx)));
+        }
+        pending.clear();
+        pendingBytes = 0;
+    }
+
+    private void closeOnceWritten(List<Share> shares) {
+        sharesInFlight += shares.size();
+        writes.then(() -> {
+            sharesInFlight -= shares.size();
+            shares.forEach(Share::close);
+        });
+        if (sharesInFlight >= MOST_SHARES_IN_FLIGHT) {
+            writes.awaitAll();
+        }
+    }
+
+    /** Notes that the shares are whole, and leaves them closed. */
+    public void hold() {
+        end(held());
+    }
+
+    /** Notes that the shares are whole, and opens them all at once. */
+    void finish() {
+        end(LoadNote.finished(begun.run()));
+        hawser.reopen(ids.keySet().stream().map(generations::closed).filter(Objects::nonNull).toList());
+    }
+
+    private void end(LoadNote last) {
+        editNotes(List.copyOf(ids.keySet()), (name, writer) -> {
+            if (begun.equals(LoadNote.read(writer, idIn(name)))) {
+                last.write(writer, idIn(name));
+            }
+        });
+    }
+
+    private LoadNote held() {
+        return new LoadNote(LoadNote.State.HELD, begun.run(), begun.filler(), Key.EMPTY);
+    }
+
+    private String idIn(String share) {
+        return Objects.requireNonNull(ids.get(share));
+    }
+}

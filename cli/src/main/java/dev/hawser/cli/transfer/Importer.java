@@ -1,0 +1,88 @@
+package dev.hawser.cli.transfer;
+
+import java.util.ArrayList;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.HawserClient;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.Map;
+import java.util.Optional;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.client.backup.Spool;
+import java.util.stream.Stream;
+import dev.hawser.server.json.TypedJson;
+import java.util.function.UnaryOperator;
+/**
+ * Writes a file's shares so that no application takes a part for the whole. It fills the new shares while they are closed, then writes to
+ * those in use, and then opens the new ones. It can be interrupted at any point, and run again from any machine.
+ */
+final class Importer {
+    private final HawserClient hawser;
+    private final String id;
+    private final Generations generations;
+    private final Progress progress;
+    private final List<String> names;
+    private final boolean hasReferences;
+
+    /** Finds out what the cluster has, and writes nothing. */
+    Importer(HawserClient hawser, Staging file, boolean again) {
+        this.hawser = hawser;
+        id = file.id();
+        List<String> written = file.spool().shares().stream().map(ListedShare::name).toList();
+        hasReferences = !file.referencedShares().isEmpty();
+        names = Stream.concat(written.stream(), file.referencedShares().stream().sorted())
+                .distinct()
+                .toList();
+        // This is negative, and so neither 0 nor the number of restores.
+        generations = new Generations(hawser, names, HexFormat.fromHexDigitsToLong(id, 0, 16) | Long.MIN_VALUE);
+        written.forEach(generations::requireNoOtherFiller);
+        progress = new Progress(hawser, generations, Stream.concat(written.stream(), closedShares().stream()).distinct().toList(), id, again);
+    }
+
+    Generations generations() {
+        return generations;
+    }
+
+    /** Looks for conflicts first. Only if it refuses none does it create shares and write. Returns sentences about what it has left out. */
+    List<String> load(Spool spool, BulkWriter writes, Conflicts conflicts, int commitLimit, boolean mayTakeSteps) {
+        UnaryOperator<Reference> complete = reference -> reference.generation() == TypedJson.CURRENT_GENERATION
+                ? new Reference(reference.share(), generations.of(reference.share()), reference.key())
+                : reference;
+        UnaryOperator<Reference> redirect = hasReferences ? complete : null;
+        var merge = new Merge(hawser, writes, generations, spool, redirect, conflicts, progress);
+        Optional<String> tooLargeFor = merge.check(commitLimit);
+        if (tooLargeFor.isPresent() && !mayTakeSteps && !progress.hasReachedApplications()) {
+            throw new IllegalStateException(
+                    ("The changes to shares that are in use, such as '%s', do not fit into one commit, so applications would see a part of"
+                                    + " them. Import into new shares, split the file, or allow that with --in-steps. Nothing was imported.")
+                            .formatted(tooLargeFor.get()));
+        }
+        List<String> told = new ArrayList<>();
+        Map<String, String> closed = new LinkedHashMap<>();
+        for (String name : names) {
+            if (!generations.exists(name) && progress.hasReachedApplications()) {
+                told.add("The share '%s' has been deleted since the import began, and is left out.".formatted(name));
+            } else if (!generations.exists(name) || generations.closed(name) != null) {
+                closed.put(name, id);
+            }
+        }
+        var filling = new Filling(hawser, writes, generations, closed, progress.run());
+        filling.begin();
+        filling.fill(spool, redirect);
+        if (tooLargeFor.isPresent()) {
+            merge.writeInSteps();
+        } else {
+            merge.writeAtOnce();
+        }
+        filling.finish();
+        told.addAll(conflicts.describeLeftOut());
+        return told;
+    }
+
+    /** Returns the shares that it has created, or found, closed. */
+    List<String> closedShares() {
+        return names.stream().filter(name -> generations.closed(name) != null).toList();
+    }
+}

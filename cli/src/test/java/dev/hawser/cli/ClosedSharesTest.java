@@ -1,0 +1,203 @@
+package dev.hawser.cli;
+
+import org.junit.jupiter.api.AfterEach;
+import dev.hawser.launch.ClusterPlan;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.nio.file.Files;
+import dev.hawser.Hawser;
+import dev.hawser.client.HawserClient;
+import dev.hawser.HistoryQuery;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.nio.file.Path;
+import dev.hawser.Range;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.hawser.testkit.TestCluster;
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.UnavailableException;
+import java.net.URI;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+/** What applications and copies make of a share that an import has left half filled, or that a restore has brought back. */
+class ClosedSharesTest {
+    private static final int BOXES = 12;
+
+    record Box(int number, String padding) {}
+
+    private final TestCluster cluster = TestCluster.start(1);
+    private final Hawser hawser = cluster.connect();
+    private final Path lines;
+    private final Path backup;
+
+    ClosedSharesTest(@TempDir Path folder) {
+        lines = folder.resolve("port.jsonl");
+        backup = folder.resolve("port.backup");
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** The last box has the number of one that the share in use has, so a unique index stops the import. */
+    private SharedMap<Integer, Box> importAPart() throws Exception {
+        SharedMap<Integer, Box> used = boxesIn(hawser.create("yard/used"));
+        hawser.run(tx -> used.put(tx, 0, new Box(BOXES - 1, "")));
+        run("index", "create", "--unique", "numbers", "yard/*", "boxes", "number").succeeded();
+        Files.write(
+                lines,
+                IntStream.range(0, BOXES)
+                        .mapToObj(n -> "{'share':'yard/new','collection':'boxes','key':%d,'value':{'number':%1$d,'padding':'%s'}}"
+                                .formatted(n, "x".repeat(100_000))
+                                .replace('\'', '"'))
+                        .toList());
+        assertThat(run("import", lines).failed()).contains("unique index", "'yard/new', stay closed");
+        assertThat(run("get", "--as-operator", "yard/new").succeeded()).contains("padding");
+        return used;
+    }
+
+    @Test
+    void noInterfaceShowsAHalfFilledShareUntilItsImportHasFinished() throws Exception {
+        SharedMap<Integer, Box> used = importAPart();
+        cluster.restartServer(1);
+        cluster.awaitReady();
+        Hawser hasty = cluster.builder().deadline(Duration.ofSeconds(3)).connect();
+        CompletableFuture<HttpResponse<String>> overHttp = HttpClient.newHttpClient()
+                .sendAsync(
+                        HttpRequest.newBuilder(URI.create("http://" + cluster.address(1) + "/v1/entries?share=yard/new&collection=boxes"))
+                                .version(HttpClient.Version.HTTP_1_1)
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
+
+        assertThat(List.<ThrowingCallable>of(
+                        () -> hasty.open("yard/new"),
+                        () -> hasty.open("yard/new", Range.of("boxes")),
+                        () -> hasty.create("yard/new"),
+                        () -> hasty.remote("yard/new"),
+                        () -> hasty.find("numbers", 0),
+                        () -> hasty.history(HistoryQuery.of("yard/*")).toList()))
+                .allSatisfy(call -> assertThatThrownBy(call).isInstanceOf(UnavailableException.class));
+        assertThat(overHttp.get().statusCode()).isEqualTo(503);
+        assertThat(overHttp.get().body()).contains("is closed");
+        assertThat(run("status").output()).contains("keeps 1 shares closed, such as 'yard/new'");
+        assertThat(run("reopen", "yard/*").failed()).contains("only partly filled");
+
+        CompletableFuture<List<Share>> waiting = hawser.openAsync(List.of("yard/new"));
+        hawser.run(tx -> used.delete(tx, 0));
+        run("import", lines).succeeded();
+
+        assertThat(boxesIn(waiting.get().get(0)).size(hawser.snapshot())).isEqualTo(BOXES);
+        assertThat(hawser.find("numbers", 0)).hasSize(1);
+        assertThat(hawser.history(HistoryQuery.of("yard/new"))).isNotEmpty();
+    }
+
+    @Test
+    void aBackupOfAHalfFilledShareRestoresItClosed() throws Exception {
+        importAPart();
+        run("backup", backup).succeeded();
+        assertThat(run("restore", backup, "--shares", "yard/new", "--as", "copy").failed()).contains("only a part");
+        assertThat(run("discard", "yard/*").succeeded()).isEqualToIgnoringNewLines("Deleted 'yard/new'.");
+        assertThat(hawser.list("")).containsExactly("yard/used");
+
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), backup).succeeded();
+
+            Hawser there = restored.connect();
+            assertThat(closedIn(there)).containsExactly("yard/new");
+            SharedMap<Integer, Box> used = boxesIn(there.open("yard/used"));
+            there.run(tx -> used.delete(tx, 0));
+            hawser("import", "-c", restored.addresses(), lines).succeeded();
+            assertThat(boxesIn(there.open("yard/new")).size(there.snapshot())).isEqualTo(BOXES);
+        }
+    }
+
+    @Test
+    void aRestoredShareWaitsUntilAnOperatorHasTakenOutWhatHasMovedOn() throws Exception {
+        SharedMap<Integer, Box> first = boxesIn(hawser.create("yard/A"));
+        SharedMap<Integer, Box> second = boxesIn(hawser.create("yard/B"));
+        hawser.run(tx -> List.of(1, 2).forEach(n -> first.put(tx, n, new Box(n, ""))));
+        run("backup", backup).succeeded();
+        hawser.run(tx -> {
+            first.delete(tx, 1);
+            second.put(tx, 1, new Box(1, ""));
+        });
+        assertThat(run("restore", backup, "--shares", "yard/A").failed()).contains("is in use");
+        hawser.delete("yard/A");
+
+        assertThat(run("restore", backup, "--shares", "yard/A").succeeded()).contains("hawser reopen 'yard/A'");
+
+        assertThat(closedIn(hawser)).containsExactly("yard/A");
+        Hawser operator = cluster.builder().asOperator().connect();
+        SharedMap<Integer, Box> restored = boxesIn(operator.open("yard/A"));
+        operator.run(tx -> restored.delete(tx, 1));
+        run("restore", backup, "--shares", "yard/A").succeeded();
+        assertThat(closedInARestoredCluster("held")).containsExactly("yard/A");
+
+        run("reopen", "yard/*").succeeded();
+
+        assertThat(boxesIn(hawser.open("yard/A")).values(hawser.snapshot())).containsExactly(new Box(2, ""));
+        assertThat(closedInARestoredCluster("reopened")).isEmpty();
+    }
+
+    private List<String> closedInARestoredCluster(String name) {
+        run("backup", backup.resolveSibling(name)).succeeded();
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), backup.resolveSibling(name)).succeeded();
+            return closedIn(restored.connect());
+        }
+    }
+
+    @Test
+    void anImportIsNotRepeatedAfterItsShareHasBeenRestored() throws Exception {
+        Files.writeString(lines, "{\"share\":\"yard\",\"collection\":\"c\",\"key\":1,\"value\":1}");
+        run("import", lines).succeeded();
+        run("backup", backup).succeeded();
+        hawser.delete("yard");
+        run("restore", backup, "--shares", "yard").succeeded();
+        assertThat(run("import", lines).failed()).contains("closed by another");
+        run("reopen", "yard").succeeded();
+
+        assertThat(run("import", lines).failed()).contains("--again");
+    }
+
+    @Test
+    void changesToAShareInUseThatNoCommitHoldsAreRefusedUnlessStepsAreAllowed() throws Exception {
+        int rows = 130_000;
+        SharedMap<String, Integer> slots = hawser.create("yard").map("slots", Integer.class);
+        Files.write(
+                lines,
+                IntStream.range(0, rows)
+                        .mapToObj("{\"share\":\"yard\",\"collection\":\"slots\",\"key\":\"%d\",\"value\":1}"::formatted)
+                        .toList());
+
+        assertThat(run("import", lines).failed()).contains("--in-steps");
+        assertThat(hawser.<Integer>transact(slots::size)).isZero();
+
+        run("import", lines, "--in-steps").succeeded();
+        assertThat(hawser.<Integer>transact(slots::size)).isEqualTo(rows);
+    }
+
+    private static List<String> closedIn(Hawser hawser) {
+        return ((HawserClient) hawser).closedShares().stream().map(closed -> closed.share().name()).toList();
+    }
+
+    private static SharedMap<Integer, Box> boxesIn(Share share) {
+        return share.map("boxes", Integer.class, Box.class);
+    }
+
+    private Ran run(Object... arguments) {
+        return hawser(Stream.concat(Stream.of(arguments), Stream.of("-c", cluster.addresses())).toArray());
+    }
+}

@@ -1,0 +1,467 @@
+package dev.hawser.cli.transfer;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.client.HawserClient;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.hawser.Hawser;
+import dev.hawser.cli.transfer.Conflicts.Rule;
+import dev.hawser.Lease;
+import dev.hawser.Outcome;
+import dev.hawser.Ref;
+import dev.hawser.Share;
+import dev.hawser.ShareDeletedException;
+import dev.hawser.SharedList;
+import dev.hawser.SharedMap;
+import dev.hawser.SharedQueue;
+import dev.hawser.Snapshot;
+import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
+import dev.hawser.cli.backup.Copies;
+import dev.hawser.cli.backup.ScratchFile;
+import dev.hawser.client.backup.RollingCopy;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.server.json.TypedJson;
+import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Stops an import just before or after each of its transactions, or has an application write just then. */
+class ImporterTest {
+    /** So many items take several transactions. */
+    private static final int MANY = 30;
+
+    private static final String PADDING = "x".repeat(20_000);
+    private static final TestCluster CLUSTER = TestCluster.start(1);
+    private static final AtomicInteger SHARES = new AtomicInteger();
+
+    record Item(int n, String padding) {}
+
+    private final HawserClient loading = (HawserClient) CLUSTER.connect();
+    private final HawserClient hawser = (HawserClient) CLUSTER.connect();
+    private final Path folder;
+
+    /** How many transactions the last import has begun. */
+    private int transactions;
+
+    /** Whether a transaction that is lost has committed, and only its answer is missing. */
+    private boolean losesAnswers;
+
+    private boolean again;
+    private boolean inSteps;
+    private List<String> told = List.of();
+
+    ImporterTest(@TempDir Path folder) {
+        this.folder = folder;
+    }
+
+    @AfterEach
+    void disconnect() {
+        loading.close();
+        hawser.close();
+    }
+
+    @AfterAll
+    static void stop() {
+        CLUSTER.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing(boolean afterTheCommit) throws IOException {
+        losesAnswers = afterTheCommit;
+        load(linesFor(MANY, newName(), newShare().name()), Rule.REFUSE, number -> true);
+        int steps = transactions;
+        assertThat(steps).isGreaterThan(5);
+        for (int lost : upTo(steps)) {
+            String fresh = newName();
+            Share used = newShare();
+            List<String> lines = linesFor(MANY, fresh, used.name());
+
+            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != lost)).hasMessageContaining("killed");
+
+            assertThat(closed()).contains(fresh);
+            boolean wasWritten = !queued(used).isEmpty();
+            if (wasWritten) {
+                assertWhole(used, MANY);
+                commit(jobs(used)::discard);
+            } else {
+                assertThat(Batches.heldIn(hawser, used.name()).size()).isZero();
+            }
+
+            load(lines, Rule.REFUSE, number -> true);
+
+            assertWhole(hawser.open(fresh), MANY);
+            assertThat(queued(used)).isEqualTo(upTo(MANY).subList(wasWritten ? 1 : 0, MANY));
+            assertThatThrownBy(() -> load(lines, Rule.OVERWRITE, number -> true)).hasMessageContaining("--again");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+    void anImportInStepsGoesOnWhereItStoppedWhateverHasBeenDeleted(boolean afterTheCommit, boolean isRepeat) throws Exception {
+        losesAnswers = afterTheCommit;
+        inSteps = true;
+        List<Share> shares = List.of(newShare(), newShare());
+        int steps = 1;
+        for (int lost = 0; lost < steps; lost++) {
+            String padding = lost + PADDING.repeat(20);
+            List<String> lines = shares.stream()
+                    .flatMap(share -> upTo(3).stream()
+                            .map(n -> "{'share':'%s','collection':'boxes','key':'%d','value':'%s'}".formatted(share.name(), n, padding)))
+                    .toList();
+            again = false;
+            if (isRepeat || lost == 0) {
+                load(lost == 0 && !isRepeat ? lines.stream().map(line -> line.replace("x", "y")).toList() : lines, Rule.REFUSE, number -> true);
+                steps = transactions;
+                takeBoxes(shares);
+                again = isRepeat;
+            }
+            int failing = lost;
+            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != failing)).hasMessageContaining("killed");
+            List<String> taken = new ArrayList<>(takeBoxes(shares));
+
+            // A run of which nothing has committed has not begun.
+            again = isRepeat && lost == 0 && !afterTheCommit;
+            Throwable refusal = catchThrowable(() -> load(lines, Rule.REFUSE, number -> true));
+
+            assertThat(refusal != null).as("%s", refusal).isEqualTo(afterTheCommit && lost == steps - 1);
+            taken.addAll(takeBoxes(shares));
+            assertThat(taken).hasSize(6).doesNotHaveDuplicates();
+        }
+        assertThat(steps).isGreaterThan(3);
+    }
+
+    private List<String> takeBoxes(List<Share> shares) throws Exception {
+        return hawser.transact(tx -> {
+            List<String> taken = new ArrayList<>();
+            for (Share share : shares) {
+                SharedMap<String, String> boxes = share.map("boxes", String.class);
+                for (String key : boxes.entries(tx).keySet()) {
+                    boxes.delete(tx, key);
+                    taken.add(share.name() + key);
+                }
+            }
+            return taken;
+        });
+    }
+
+    @Test
+    void aShareThatIsDeletedBetweenTwoRunsDoesNotComeBack() throws IOException {
+        Share gone = newShare();
+        String fresh = newName();
+        List<String> lines = linesFor(3, fresh, gone.name(), newShare().name());
+        assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> queued(gone).isEmpty())).hasMessageContaining("killed");
+        hawser.delete(gone.name());
+
+        load(lines, Rule.REFUSE, number -> true);
+
+        assertThat(hawser.list("load/")).contains(fresh).doesNotContain(gone.name());
+        assertThat(told.toString()).contains(gone.name());
+    }
+
+    @Test
+    void anotherFileDoesNotOpenAHalfFilledShare() {
+        String name = newName();
+        assertThatThrownBy(() -> load(linesFor(MANY, name), Rule.REFUSE, number -> number < 2)).hasMessageContaining("killed");
+
+        assertThatThrownBy(() -> load(linesFor(3, name), Rule.OVERWRITE, number -> true)).hasMessageContaining("hawser discard");
+
+        assertThat(closed()).contains(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatWasOvertakenAddsNothing(boolean isInUse) {
+        String name = isInUse ? newShare().name() : newName();
+        List<String> lines = linesFor(MANY, name);
+
+        Throwable stop = catchThrowable(() -> load(lines, Rule.REFUSE, number -> {
+            if (number == (isInUse ? 0 : 1)) {
+                assertThatCode(() -> load(lines, Rule.REFUSE, any -> true)).doesNotThrowAnyException();
+                Share share = hawser.open(name);
+                commit(tx -> upTo(MANY).forEach(n -> jobs(share).discard(tx)));
+            }
+            return true;
+        }));
+
+        assertThat(queued(hawser.open(name))).isEmpty();
+        assertThat(String.valueOf(stop).contains("another process")).as("%s", stop).isEqualTo(isInUse);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
+    void twoQueuesThatBeginAlikeAreNotMerged(Rule rule) throws IOException {
+        Share share = newShare();
+        load(share, 1, rule, number -> true);
+        commit(tx -> jobs(share).append(tx, new Item(-1, "")));
+
+        Throwable refusal = catchThrowable(() -> load(share, 3, rule, number -> true));
+
+        assertThat(queued(share)).isEqualTo(rule == Rule.OVERWRITE ? upTo(3) : List.of(0, -1));
+        assertThat(String.valueOf(refusal).contains("something else")).isEqualTo(rule == Rule.REFUSE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSE,5", "KEEP,5", "OVERWRITE,4"})
+    void aFileThatHasTheAppendedJobsDoublesNone(Rule rule, int left) throws IOException {
+        Share share = newShare();
+        load(share, 2, rule, number -> true);
+        commit(tx -> IntStream.range(2, 5).forEach(n -> jobs(share).append(tx, new Item(n, PADDING))));
+
+        Throwable refusal = catchThrowable(() -> load(share, 4, rule, number -> true));
+
+        assertThat(queued(share)).isEqualTo(upTo(left));
+        assertThat(String.valueOf(refusal).contains("something else")).isEqualTo(rule == Rule.REFUSE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
+    void anAppendJustBeforeTheCommitLeavesOneValueOrTheOther(Rule rule) {
+        Share share = newShare();
+
+        Throwable refusal = catchThrowable(() -> load(share, MANY, rule, writingBefore(0, tx -> {
+            plan(share).append(tx, "mine", new Item(-1, ""));
+            jobs(share).append(tx, new Item(-1, ""));
+        })));
+
+        assertThat(String.valueOf(refusal).contains("something else")).isEqualTo(rule == Rule.REFUSE);
+        assertThat(List.of(listed(share), queued(share))).containsOnly(rule == Rule.OVERWRITE ? upTo(MANY) : List.of(-1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, MANY})
+    void anOverwriteReplacesAWholeList(int items) throws IOException {
+        Share share = newShare();
+        commit(tx -> upTo(MANY).forEach(n -> plan(share).append(tx, "step " + (MANY + 5 - n), new Item(-1, PADDING))));
+
+        load(share, items, Rule.OVERWRITE, number -> true);
+
+        assertWhole(share, items);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"REFUSE", "KEEP", "OVERWRITE"})
+    void anEqualValueThatIsLeasedMeanwhileCountsAsAnother(Rule rule) {
+        Share share = newShare();
+        Lease<Integer> lease = hawser.lease(share.map("slots", Integer.class), "a", Duration.ofDays(1));
+        IntPredicate racing =
+                writingBefore(0, tx -> assertThat(lease.tryAcquire(tx, 1)).isTrue());
+
+        Throwable refusal = catchThrowable(() -> load(share, 3, rule, racing));
+
+        assertThat(String.valueOf(refusal).contains("something else at slots/a"))
+                .isEqualTo(rule == Rule.REFUSE);
+        assertThat(told.toString().contains("slots/a")).isEqualTo(rule == Rule.KEEP);
+        assertThat(lease.isHeld(latest(share))).isEqualTo(rule != Rule.OVERWRITE);
+    }
+
+    @Test
+    void aKeyOfAnotherTypeThatComesMeanwhileStopsTheLoad() {
+        Share share = newShare();
+        IntPredicate racing = writingBefore(
+                0, tx -> share.map("slots", Integer.class, Integer.class).put(tx, 7, 7));
+
+        assertThatThrownBy(() -> load(share, 3, Rule.OVERWRITE, racing)).hasMessageContaining("INTEGER keys");
+    }
+
+    @Test
+    void aLaterShareOfTheNameIsNotFilled() throws IOException {
+        String name = newShare().name();
+        try (var scratch = new ScratchFile(folder)) {
+            Staging staged = stage(linesFor(3, name), scratch);
+            var importer = new Importer(loading, staged, false);
+            hawser.delete(name);
+            hawser.create(name);
+
+            assertThatThrownBy(() -> importer.load(staged.spool(), new BulkWriter(loading, "import"), new Conflicts(Rule.REFUSE), Attempt.MAX_BYTES, false))
+                    .isInstanceOf(ShareDeletedException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anExportHasNoDeadReferenceToAShareThatGoesJustAfterItsMoment(boolean isWritten) throws IOException {
+        record Slot(Ref<String> ship) {}
+        Share yard = newShare();
+        Share call = newShare();
+        SharedMap<String, Slot> slots = yard.map("slots", Slot.class);
+        SharedMap<String, String> ships = call.map("ships", String.class);
+        commit(tx -> slots.put(tx, "a", new Slot(ships.ref("ship"))));
+        if (isWritten) {
+            commit(tx -> ships.put(tx, "ship", "Ada"));
+        }
+        var reference =
+                new Reference(call.name(), new Generations(loading, List.of(call.name()), 0).of(call.name()), Key.EMPTY);
+        Duration patience = Duration.ofMinutes(1);
+        try (var scratch = new ScratchFile(folder)) {
+            Spool spool = scratch.newSpool();
+            RollingCopy copy = Copies.fill(spool, loading, yard.name(), patience);
+            commit(tx -> slots.delete(tx, "a"));
+            hawser.delete(call.name());
+
+            ReferencedShares referenced = ReferencedShares.settle(loading, spool, yard.name(), copy, patience);
+
+            boolean hasSlot = spool.objectsOf(spool.shares().get(0)).hasNext();
+            assertThat(hasSlot).isEqualTo(isWritten);
+            assertThat(referenced.toShow(reference) == TypedJson.CURRENT_GENERATION)
+                    .isEqualTo(hasSlot);
+        }
+    }
+
+    private static String newName() {
+        return "load/" + SHARES.incrementAndGet();
+    }
+
+    private List<String> closed() {
+        return hawser.closedShares().stream().map(closed -> closed.share().name()).toList();
+    }
+
+    private Share newShare() {
+        return hawser.create(newName());
+    }
+
+    private IntPredicate writingBefore(int transaction, Consumer<Transaction> body) {
+        return number -> {
+            if (number == transaction) {
+                commit(body);
+            }
+            return true;
+        };
+    }
+
+    private void commit(Consumer<Transaction> body) {
+        assertThat(hawser.tryTransact(TransactionOptions.labelled("application"), tx -> {
+                    body.accept(tx);
+                    return true;
+                }))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    /** Returns lines with every kind of collection. */
+    private static List<String> linesFor(int items, String... shares) {
+        List<String> lines = new ArrayList<>(List.of(
+                "'collection':'holds','kind':'set','key':'a'",
+                "'collection':'moves','kind':'counter','value':17",
+                "'collection':'slots','key':'a','value':1"));
+        for (int n : upTo(items)) {
+            String value = "'value':{'n':%d,'padding':'%s'}".formatted(n, PADDING);
+            lines.add("'collection':'jobs','kind':'queue'," + value);
+            lines.add("'collection':'plan','kind':'list','key':'step %d',%s".formatted(n, value));
+        }
+        return Stream.of(shares)
+                .flatMap(share -> lines.stream().map(line -> "{'share':'%s',%s}".formatted(share, line)))
+                .toList();
+    }
+
+    private Staging stage(List<String> lines, ScratchFile scratch) throws IOException {
+        Path path = Files.writeString(folder.resolve("lines"), String.join("\n", lines).replace('\'', '"'));
+        var file = new TextFile(path, "lines", null);
+        return new Staging(file, new JsonLines(file), scratch.newSpool()).run();
+    }
+
+    private void load(Share share, int items, Rule rule, IntPredicate arrives) throws IOException {
+        load(linesFor(items, share.name()), rule, arrives);
+    }
+
+    /** Imports by a connection of its own. The predicate is asked before each transaction whether that arrives. */
+    private void load(List<String> lines, Rule rule, IntPredicate arrives) throws IOException {
+        List<CompletableFuture<?>> sent = new ArrayList<>();
+        var count = new AtomicInteger();
+        try (var client = (HawserClient) CLUSTER.connect();
+                var scratch = new ScratchFile(folder)) {
+            InvocationHandler lossy = (proxy, method, arguments) -> {
+                boolean isLost = !arrives.test(count.getAndIncrement());
+                if (!isLost || losesAnswers) {
+                    sent.add((CompletableFuture<?>) method.invoke(client, arguments));
+                }
+                return isLost
+                        ? CompletableFuture.failedFuture(new IllegalStateException("killed"))
+                        : sent.get(sent.size() - 1);
+            };
+            var writer =
+                    (Hawser) Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, lossy);
+            Staging staged = stage(lines, scratch);
+            try {
+                told = new Importer(client, staged, again)
+                        .load(staged.spool(), new BulkWriter(writer, "import"), new Conflicts(rule), inSteps ? 1 << 20 : client.commitLimit(), inSteps);
+            } finally {
+                sent.forEach(outcome -> outcome.handle((done, failure) -> true).join());
+                transactions = count.get();
+            }
+        }
+    }
+
+    private void assertWhole(Share share, int items) {
+        assertThat(listed(share)).isEqualTo(upTo(items));
+        assertThat(queued(share)).isEqualTo(upTo(items));
+        Snapshot now = latest(share);
+        assertThat(share.set("holds", String.class).contains(now, "a")).isTrue();
+        assertThat(share.counter("moves").get(now)).isEqualTo(17);
+        assertThat(share.map("slots", Integer.class).values(now)).containsExactly(1);
+    }
+
+    /** Returns the numbers in the list, whose order must name just the elements that it has. */
+    private List<Integer> listed(Share share) {
+        Snapshot now = latest(share);
+        assertThat(IntStream.rangeClosed(-1, 2 * MANY)
+                        .mapToObj(n -> n < 0 ? "mine" : "step " + n)
+                        .filter(id -> plan(share).get(now, id) != null))
+                .containsExactlyInAnyOrderElementsOf(plan(share).ids(now));
+        return plan(share).values(now).stream().map(Item::n).toList();
+    }
+
+    private List<Integer> queued(Share share) {
+        return jobs(share).values(latest(share)).stream().map(Item::n).toList();
+    }
+
+    private Snapshot latest(Share share) {
+        hawser.open(share.name()).close();
+        return hawser.snapshot();
+    }
+
+    private static SharedList<Item> plan(Share share) {
+        return share.list("plan", Item.class);
+    }
+
+    private static SharedQueue<Item> jobs(Share share) {
+        return share.queue("jobs", Item.class);
+    }
+
+    private static List<Integer> upTo(int end) {
+        return IntStream.range(0, end).boxed().toList();
+    }
+}
