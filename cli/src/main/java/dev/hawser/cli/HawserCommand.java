@@ -1,7 +1,5 @@
 package dev.hawser.cli;
 
-import dev.hawser.cli.transfer.DiscardCommand;
-import dev.hawser.cli.transfer.ReopenSharesCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -30,8 +28,10 @@ import dev.hawser.cli.setup.InitCommand;
 import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.cli.setup.SecurityCommand;
 import dev.hawser.cli.setup.ServerCommand;
+import dev.hawser.cli.transfer.DiscardCommand;
 import dev.hawser.cli.transfer.ExportCommand;
 import dev.hawser.cli.transfer.ImportCommand;
+import dev.hawser.cli.transfer.ReopenSharesCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;

@@ -322,13 +322,8 @@ class BulkCopiesTest {
             successor.connect().create("goes");
             successor.connect().delete("gone");
 
-            restoreAndReopen(successor.addresses(), backup,
-                            "--shares",
-                            "yard",
-                            "--as",
-                            "copy",
-                            "--references",
-                            "inherited");
+            restoreAndReopen(
+                    successor.addresses(), backup, "--shares", "yard", "--as", "copy", "--references", "inherited");
 
             assertThat(hawser("export", "-c", successor.addresses(), "copy")
                             .succeeded()
@@ -419,11 +414,14 @@ class BulkCopiesTest {
         hawser.run(tx -> Stream.of("1", "2", "3").forEach(job -> first.append(tx, job)));
         run("backup", backup).succeeded();
         run("restore", backup, "--shares", "again/*", "--as", "copy/*").succeeded();
-        assertThat(run("restore", backup, "--shares", "again/a", "--as", "copy/b").failed()).contains("another restore");
+        assertThat(run("restore", backup, "--shares", "again/a", "--as", "copy/b")
+                        .failed())
+                .contains("another restore");
 
         restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "again/b", "--as", "copy/b");
 
-        assertThat(hawser.open("copy/b").queue("jobs", String.class).values(hawser.snapshot())).containsExactly("1", "2", "3");
+        assertThat(hawser.open("copy/b").queue("jobs", String.class).values(hawser.snapshot()))
+                .containsExactly("1", "2", "3");
     }
 
     @Test
@@ -432,7 +430,8 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3))) {
             Hawser there = other.connect();
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "lone").succeeded();
+            hawser("restore", "-c", other.addresses(), backup, "--shares", "lone")
+                    .succeeded();
             hawser("move", "-c", other.addresses(), "lone", 1).succeeded();
             var groups =
                     Json.read(there.admin("status", "{}"), ClusterStatus.class).groups();

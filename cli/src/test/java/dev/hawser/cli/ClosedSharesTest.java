@@ -1,34 +1,33 @@
 package dev.hawser.cli;
 
-import org.junit.jupiter.api.AfterEach;
-import dev.hawser.launch.ClusterPlan;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.nio.file.Files;
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.hawser.Hawser;
-import dev.hawser.client.HawserClient;
 import dev.hawser.HistoryQuery;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.nio.file.Path;
 import dev.hawser.Range;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import dev.hawser.testkit.TestCluster;
-import static dev.hawser.cli.Ran.hawser;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.hawser.UnavailableException;
+import dev.hawser.client.HawserClient;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.testkit.TestCluster;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What applications and copies make of a share that an import has left half filled, or that a restore has brought back. */
 class ClosedSharesTest {
@@ -55,13 +54,15 @@ class ClosedSharesTest {
     private SharedMap<Integer, Box> importAPart() throws Exception {
         SharedMap<Integer, Box> used = boxesIn(hawser.create("yard/used"));
         hawser.run(tx -> used.put(tx, 0, new Box(BOXES - 1, "")));
-        run("index", "create", "--unique", "numbers", "yard/*", "boxes", "number").succeeded();
+        run("index", "create", "--unique", "numbers", "yard/*", "boxes", "number")
+                .succeeded();
         Files.write(
                 lines,
                 IntStream.range(0, BOXES)
-                        .mapToObj(n -> "{'share':'yard/new','collection':'boxes','key':%d,'value':{'number':%1$d,'padding':'%s'}}"
-                                .formatted(n, "x".repeat(100_000))
-                                .replace('\'', '"'))
+                        .mapToObj(n ->
+                                "{'share':'yard/new','collection':'boxes','key':%d,'value':{'number':%1$d,'padding':'%s'}}"
+                                        .formatted(n, "x".repeat(100_000))
+                                        .replace('\'', '"'))
                         .toList());
         assertThat(run("import", lines).failed()).contains("unique index", "'yard/new', stay closed");
         assertThat(run("get", "--as-operator", "yard/new").succeeded()).contains("padding");
@@ -76,7 +77,8 @@ class ClosedSharesTest {
         Hawser hasty = cluster.builder().deadline(Duration.ofSeconds(3)).connect();
         CompletableFuture<HttpResponse<String>> overHttp = HttpClient.newHttpClient()
                 .sendAsync(
-                        HttpRequest.newBuilder(URI.create("http://" + cluster.address(1) + "/v1/entries?share=yard/new&collection=boxes"))
+                        HttpRequest.newBuilder(URI.create(
+                                        "http://" + cluster.address(1) + "/v1/entries?share=yard/new&collection=boxes"))
                                 .version(HttpClient.Version.HTTP_1_1)
                                 .build(),
                         HttpResponse.BodyHandlers.ofString());
@@ -107,7 +109,9 @@ class ClosedSharesTest {
     void aBackupOfAHalfFilledShareRestoresItClosed() throws Exception {
         importAPart();
         run("backup", backup).succeeded();
-        assertThat(run("restore", backup, "--shares", "yard/new", "--as", "copy").failed()).contains("only a part");
+        assertThat(run("restore", backup, "--shares", "yard/new", "--as", "copy")
+                        .failed())
+                .contains("only a part");
         assertThat(run("discard", "yard/*").succeeded()).isEqualToIgnoringNewLines("Deleted 'yard/new'.");
         assertThat(hawser.list("")).containsExactly("yard/used");
 
@@ -154,7 +158,8 @@ class ClosedSharesTest {
     private List<String> closedInARestoredCluster(String name) {
         run("backup", backup.resolveSibling(name)).succeeded();
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
-            hawser("restore", "-c", restored.addresses(), backup.resolveSibling(name)).succeeded();
+            hawser("restore", "-c", restored.addresses(), backup.resolveSibling(name))
+                    .succeeded();
             return closedIn(restored.connect());
         }
     }
@@ -190,7 +195,8 @@ class ClosedSharesTest {
     }
 
     private static List<String> closedIn(Hawser hawser) {
-        return ((HawserClient) hawser).closedShares().stream().map(closed -> closed.share().name()).toList();
+        return ((HawserClient) hawser)
+                .closedShares().stream().map(closed -> closed.share().name()).toList();
     }
 
     private static SharedMap<Integer, Box> boxesIn(Share share) {
@@ -198,6 +204,7 @@ class ClosedSharesTest {
     }
 
     private Ran run(Object... arguments) {
-        return hawser(Stream.concat(Stream.of(arguments), Stream.of("-c", cluster.addresses())).toArray());
+        return hawser(Stream.concat(Stream.of(arguments), Stream.of("-c", cluster.addresses()))
+                .toArray());
     }
 }

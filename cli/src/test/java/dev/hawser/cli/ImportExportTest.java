@@ -321,11 +321,16 @@ class ImportExportTest {
                 {"bay":"A","n":1,"kg":null,"due":"2027-01-08T13:05:00Z","to":{"x":[0.5,0.12345678901234567890]}}""", """
                 {"bay":"B","n":2,"_id":{"$oid":"6b42"},"on":{"$date":{"$numberLong":"-1000"}},"fee":{"$numberDecimal":"1.50"}}"""));
         assertThat(load().failed()).contains("--share");
-        assertThat(load("--share", share, "--key", "due").failed()).contains("line " + (layout.startsWith("[") ? 3 : 2));
+        assertThat(load("--share", share, "--key", "due").failed())
+                .contains("line " + (layout.startsWith("[") ? 3 : 2));
 
         load("--share", share + "/{bay}", "--key", "n", "--type", "due=instant").succeeded();
 
-        assertThat(hawser("export", "-c", CLUSTER.addresses(), share + "/*").succeeded().replace(share, "").replace('"', '\'').lines())
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share + "/*")
+                        .succeeded()
+                        .replace(share, "")
+                        .replace('"', '\'')
+                        .lines())
                 .containsExactly(
                         "{'share':'/A','collection':'slots','kind':'map','key':1,'value':{'bay':'A','due':{'$instant':'2027-01-08T13:05:00Z'},"
                                 + "'n':1,'to':{'x':[0.5,{'$decimal':'0.12345678901234567890'}]}}}",

@@ -1,11 +1,11 @@
 package dev.hawser.cli;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.Arrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.OptionSpec;
@@ -25,7 +25,9 @@ public record Ran(int exitStatus, String output) {
 
     /** Restores some shares, and lets applications use them. */
     static String restoreAndReopen(String addresses, Object... arguments) {
-        String told = hawser(Stream.concat(Stream.of("restore", "-c", addresses), Stream.of(arguments)).toArray()).succeeded();
+        String told = hawser(Stream.concat(Stream.of("restore", "-c", addresses), Stream.of(arguments))
+                        .toArray())
+                .succeeded();
         hawser("reopen", "-c", addresses, "*").succeeded();
         return told;
     }

@@ -1,8 +1,5 @@
 package dev.hawser.cli;
 
-import dev.hawser.client.collections.InOrder;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.client.raw.RawSnapshot;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +12,9 @@ import dev.hawser.SharedMap;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;

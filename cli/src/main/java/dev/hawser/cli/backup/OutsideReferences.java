@@ -17,7 +17,8 @@ enum OutsideReferences {
 
     /** Tells whether a reference to that share of the backup leads to the one that has its name here. */
     boolean keepsAlive(ShareIdentity target, Generations here) {
-        return this == BY_NAME || (this == INHERITED && here.exists(target.name()) && here.of(target.name()) == target.generation());
+        return this == BY_NAME
+                || (this == INHERITED && here.exists(target.name()) && here.of(target.name()) == target.generation());
     }
 
     static IllegalStateException undecided(ShareIdentity target) {

@@ -1,8 +1,7 @@
 package dev.hawser.cli.backup;
 
-import java.util.Collection;
-import dev.hawser.cli.transfer.Filling;
 import dev.hawser.cli.common.Futures;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.cli.transfer.Generations;
 import dev.hawser.cli.transfer.ReferencedShares;
 import dev.hawser.client.HawserClient;
@@ -10,6 +9,7 @@ import dev.hawser.client.backup.Spool;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.values.Reference;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +58,8 @@ final class Redirects {
                 hawser,
                 rule == OutsideReferences.INHERITED
                         ? outside.stream().map(ShareIdentity::name).toList()
-                        : List.of(), Filling.BY_A_RESTORE);
+                        : List.of(),
+                Filling.BY_A_RESTORE);
         for (ShareIdentity share : outside) {
             if (rule != null && rule.keepsAlive(share, here)) {
                 newNames.put(share, share.name());

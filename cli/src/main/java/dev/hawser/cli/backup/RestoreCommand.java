@@ -1,11 +1,10 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.client.HawserClient;
-import dev.hawser.Hawser;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
+import dev.hawser.client.HawserClient;
 import dev.hawser.server.directory.Revocation;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -168,15 +167,17 @@ public final class RestoreCommand extends PrintingCommand {
             Manifest manifest = BackupFile.verify(path);
             NavigableMap<Integer, String> targets =
                     ShareRestorer.rename(manifest.shares(), pattern, Objects.requireNonNullElse(newPattern, pattern));
-            try (var hawser = (HawserClient) cluster.builder().deadline(DEADLINE).connect()) {
-                long objects = ShareRestorer.restore(path, targets, outside, hawser, new BulkWriter(hawser, "restore"), out()::println);
+            try (var hawser =
+                    (HawserClient) cluster.builder().deadline(DEADLINE).connect()) {
+                long objects = ShareRestorer.restore(
+                        path, targets, outside, hawser, new BulkWriter(hawser, "restore"), out()::println);
                 out().printf(
                                 "Restored %,d objects in %,d shares, as of %s.%n",
                                 objects, targets.size(), manifest.takenAt());
                 out().printf(
-                        "They may hold what has since moved to other shares, so they stay closed, and the feeds and indexes that cover them"
-                                + " wait.%nCheck them with 'hawser get --as-operator', and then run: hawser reopen '%s'%n",
-                        Objects.requireNonNullElse(newPattern, pattern).replace("'", "'\\''"));
+                                "They may hold what has since moved to other shares, so they stay closed, and the feeds and indexes that cover them"
+                                        + " wait.%nCheck them with 'hawser get --as-operator', and then run: hawser reopen '%s'%n",
+                                Objects.requireNonNullElse(newPattern, pattern).replace("'", "'\\''"));
             }
         }
     }

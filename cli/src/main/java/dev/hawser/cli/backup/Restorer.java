@@ -1,9 +1,5 @@
 package dev.hawser.cli.backup;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import dev.hawser.cli.transfer.Batches;
-import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
@@ -11,6 +7,8 @@ import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.cli.common.UnheldLease;
+import dev.hawser.cli.transfer.Batches;
+import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
@@ -31,10 +29,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Fills a new cluster from a backup. It can be interrupted and run again, and then skips what is already there. */
@@ -101,7 +101,8 @@ public final class Restorer {
     }
 
     /** Finds the leases and the filler of each share, and returns the shares' sizes. */
-    private static long[] survey(Path path, Manifest manifest, List<LeasedKeys> leased, long[] fillers) throws IOException {
+    private static long[] survey(Path path, Manifest manifest, List<LeasedKeys> leased, long[] fillers)
+            throws IOException {
         long[] sizes = new long[manifest.shares().size()];
         try (BackupFile file = BackupFile.open(path)) {
             for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
@@ -173,7 +174,8 @@ public final class Restorer {
         Map<Long, List<String>> byFiller = IntStream.range(0, fillers.length)
                 .filter(share -> fillers[share] != 0)
                 .boxed()
-                .collect(Collectors.groupingBy(share -> fillers[share], Collectors.mapping(hidden::get, Collectors.toList())));
+                .collect(Collectors.groupingBy(
+                        share -> fillers[share], Collectors.mapping(hidden::get, Collectors.toList())));
         byFiller.forEach((filler, names) -> {
             var client = (HawserClient) hawser;
             client.fillAs(filler);

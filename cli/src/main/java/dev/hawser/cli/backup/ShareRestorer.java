@@ -1,22 +1,21 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.cli.transfer.Filling;
-import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.cli.transfer.Generations;
-import java.util.LinkedHashMap;
 import dev.hawser.cli.transfer.LoadNote;
-import java.security.MessageDigest;
-import dev.hawser.Hawser;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.directory.NamePatterns;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -85,13 +84,16 @@ final class ShareRestorer {
                     .filter(name -> !ids.containsKey(name))
                     .filter(name -> !generations.exists(name) || generations.closed(name) != null)
                     .toList();
-            List<String> empty = referredTo.stream().filter(name -> !generations.exists(name)).toList();
+            List<String> empty = referredTo.stream()
+                    .filter(name -> !generations.exists(name))
+                    .toList();
             var filling = new Filling(hawser, writes, generations, ids, 0);
             filling.begin();
             filling.holdEmpty(referredTo);
             filling.fill(spool, redirects::redirect);
             filling.hold();
-            empty.forEach(name -> tell.accept("The share '%s' is referred to, so it has been created, empty and closed.".formatted(name)));
+            empty.forEach(name -> tell.accept(
+                    "The share '%s' is referred to, so it has been created, empty and closed.".formatted(name)));
             return objects;
         }
     }

@@ -56,7 +56,8 @@ public final class ConnectOptions {
 
     @Option(
             names = "--as-operator",
-            description = "Also open the shares that a recovery, a restore or an import has closed. It takes the admin right.")
+            description =
+                    "Also open the shares that a recovery, a restore or an import has closed. It takes the admin right.")
     private boolean asOperator;
 
     /** A pipe, such as standard input, can be read only once, and a command may connect several times. */

@@ -1,21 +1,22 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.objects.Effects;
+import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.LeaseNote;
-import dev.hawser.cli.common.LeasedKeys;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.values.Reference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A share's objects as they are to be loaded. It changes those that have a meaning only at the time and in the cluster that they come from.
  *

@@ -1,17 +1,18 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import dev.hawser.cli.common.BulkWriter;
-import java.util.function.Consumer;
-import dev.hawser.cli.common.Futures;
 import dev.hawser.Hawser;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.client.copy.Pages;
 import dev.hawser.Range;
-import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.Share;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.RawSnapshot;
+import dev.hawser.kernel.history.ListedShare;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
 /** Goes through more shares than a session may have open, or than fit into memory together. */
 public final class Batches {
     private static final int SHARES_AT_ONCE = 256;
@@ -40,9 +41,10 @@ public final class Batches {
     /** Gives the action each batch while only the {@link LoadNote}s of its shares are open. */
     static void withNotes(Hawser hawser, List<String> names, Consumer<List<Share>> action) {
         for (List<String> batch : of(names)) {
-            List<Share> opened = batch.stream().map(name -> hawser.openAsync(name, Range.of(LoadNote.MAP))).toList().stream()
-                    .map(Futures::await)
-                    .toList();
+            List<Share> opened =
+                    batch.stream().map(name -> hawser.openAsync(name, Range.of(LoadNote.MAP))).toList().stream()
+                            .map(Futures::await)
+                            .toList();
             action.accept(opened);
             opened.forEach(Share::close);
         }

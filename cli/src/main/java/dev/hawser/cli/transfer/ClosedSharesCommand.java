@@ -1,21 +1,24 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.cli.common.ConnectOptions;
-import dev.hawser.client.HawserClient;
-import java.util.List;
-import picocli.CommandLine.Mixin;
-import dev.hawser.server.directory.NamePatterns;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import picocli.CommandLine.Parameters;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.wire.ClosedShare;
+import dev.hawser.server.directory.NamePatterns;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
 /** A command that does something with the closed shares that match a pattern. */
 abstract class ClosedSharesCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
-    @Parameters(paramLabel = "PATTERN", description = "The shares, such as yard/007 or 'yard/*'. Only closed ones count.")
+    @Parameters(
+            paramLabel = "PATTERN",
+            description = "The shares, such as yard/007 or 'yard/*'. Only closed ones count.")
     private @Nullable String pattern;
 
     abstract void apply(HawserClient hawser, List<ClosedShare> shares);
@@ -25,7 +28,8 @@ abstract class ClosedSharesCommand extends PrintingCommand {
         String wanted = Objects.requireNonNull(pattern);
         try (var hawser = (HawserClient) cluster.connect()) {
             List<ClosedShare> shares = hawser.closedShares().stream()
-                    .filter(closed -> NamePatterns.matches(wanted, closed.share().name()))
+                    .filter(closed ->
+                            NamePatterns.matches(wanted, closed.share().name()))
                     .toList();
             if (shares.isEmpty()) {
                 throw new IllegalArgumentException(

@@ -1,14 +1,13 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.LeaseNote;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -61,9 +60,10 @@ final class Conflicts {
     /** Tells whether the other value at a key gives way, or throws if the load is refused for it. */
     boolean mayOverwrite(String share, Key key) {
         return switch (rule) {
-            case REFUSE -> throw new IllegalStateException(
-                    "The share '%s' already has something else at %s. Give --overwrite to take the file's values, or --keep-existing to keep the cluster's."
-                    .formatted(share, CollectionKey.describe(key)));
+            case REFUSE ->
+                throw new IllegalStateException(
+                        "The share '%s' already has something else at %s. Give --overwrite to take the file's values, or --keep-existing to keep the cluster's."
+                                .formatted(share, CollectionKey.describe(key)));
             case OVERWRITE -> true;
             case KEEP -> {
                 kept = CollectionKey.describe(key) + " in " + share;

@@ -228,8 +228,7 @@ final class CsvColumn {
     }
 
     /** Settles the types, and returns the decimal mark, once the columns have seen all rows. It refuses to guess. */
-    static DecimalMark decide(
-            List<CsvColumn> columns, TextFile file, @Nullable DecimalMark given, Dialect dialect) {
+    static DecimalMark decide(List<CsvColumn> columns, TextFile file, @Nullable DecimalMark given, Dialect dialect) {
         columns.stream().filter(column -> column.type == null).forEach(column -> column.inferType(file));
         List<CsvColumn> numeric = columns.stream().filter(CsvColumn::isNumeric).toList();
         Map<DecimalMark, Cell> inTable = new EnumMap<>(DecimalMark.class);
@@ -260,7 +259,8 @@ final class CsvColumn {
         boolean hasOnlyLetters = filled > 0 && cellsOfT + cellsOfF == filled;
         type = hasOnlyLetters && cellsOfT > 0 && cellsOfF > 0 ? Type.BOOLEAN : most;
         if (hasOnlyLetters && type == Type.TEXT) {
-            doubt = "All cells of '%s' are '%s'. If that is a boolean, give it that type.".formatted(name, cellsOfT > 0 ? "t" : "f");
+            doubt = "All cells of '%s' are '%s'. If that is a boolean, give it that type."
+                    .formatted(name, cellsOfT > 0 ? "t" : "f");
         }
         isInferred = true;
     }
@@ -270,7 +270,10 @@ final class CsvColumn {
         // Where the decimal mark is a comma, spreadsheets mostly separate cells with something else.
         boolean hasPoints = isSeparatedByCommas && inTable.keySet().equals(Set.of(DecimalMark.POINT));
         // A database groups no digits.
-        hasPoints |= dialect.isOfADump() && !inTable.containsKey(DecimalMark.COMMA) && ambiguous != null && ambiguous.text.contains(".");
+        hasPoints |= dialect.isOfADump()
+                && !inTable.containsKey(DecimalMark.COMMA)
+                && ambiguous != null
+                && ambiguous.text.contains(".");
         if (proofs.isEmpty()) {
             if (ambiguous != null && !hasPoints) {
                 String advice =

@@ -1,16 +1,16 @@
 package dev.hawser.cli.transfer;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
-import java.util.stream.Collectors;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.Objects;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -59,7 +59,10 @@ final class CsvOptions {
                     "By default what a line 'sep=' or the ending .tsv says, or else a comma, semicolon, tab or bar. A tab can be given as 'tab'.")
     private @Nullable String separator;
 
-    @Option(names = "--quotes", paramLabel = "double|none", description = "Whether quotation marks enclose cells, or are ordinary text.")
+    @Option(
+            names = "--quotes",
+            paramLabel = "double|none",
+            description = "Whether quotation marks enclose cells, or are ordinary text.")
     Dialect.@Nullable Quotes quotes;
 
     @Option(
@@ -68,20 +71,30 @@ final class CsvOptions {
             description = "Whether backslashes escape, as in the text of PostgreSQL's COPY and of MySQL.")
     Dialect.@Nullable Escapes escapes;
 
-    @Option(names = "--null", paramLabel = "TEXT", description = "What stands for an absent value, such as NULL. By default \\N if the file has that, or else nothing.")
+    @Option(
+            names = "--null",
+            paramLabel = "TEXT",
+            description =
+                    "What stands for an absent value, such as NULL. By default \\N if the file has that, or else nothing.")
     @Nullable
     String nullMark;
 
-    @Option(names = "--empty", paramLabel = "text|absent", description = "What an empty cell of a text column is, if it is quoted or --null is something else.")
+    @Option(
+            names = "--empty",
+            paramLabel = "text|absent",
+            description = "What an empty cell of a text column is, if it is quoted or --null is something else.")
     Dialect.@Nullable Empty empty;
 
-    @Option(names = "--trim", description = "Leave out the spaces around cells. By default only if the header has them.")
+    @Option(
+            names = "--trim",
+            description = "Leave out the spaces around cells. By default only if the header has them.")
     boolean trims;
 
     @Option(
             names = "--columns",
             paramLabel = "NAME,...",
-            description = "The names of all columns, for a table without a header, or with --header in place of its names. A column with an empty name is left out.")
+            description =
+                    "The names of all columns, for a table without a header, or with --header in place of its names. A column with an empty name is left out.")
     private @Nullable String columns;
 
     @Option(
@@ -93,7 +106,9 @@ final class CsvOptions {
 
     /** Tells whether it has an option that only a table can have. */
     boolean isAboutCells() {
-        return trims || Stream.of(decimalMark, separator, quotes, escapes, nullMark, empty, columns, headerLine).anyMatch(Objects::nonNull);
+        return trims
+                || Stream.of(decimalMark, separator, quotes, escapes, nullMark, empty, columns, headerLine)
+                        .anyMatch(Objects::nonNull);
     }
 
     boolean hasHeader() {
@@ -111,7 +126,9 @@ final class CsvOptions {
     }
 
     List<String> key() {
-        return key == null ? List.of() : key.stream().flatMap(names -> split(names).stream()).toList();
+        return key == null
+                ? List.of()
+                : key.stream().flatMap(names -> split(names).stream()).toList();
     }
 
     /** Returns the types by the columns' names, which may have an equals sign too. */
@@ -120,7 +137,8 @@ final class CsvOptions {
         for (String given : Objects.requireNonNullElse(types, List.<String>of())) {
             int sign = given.lastIndexOf('=');
             if (sign < 0) {
-                throw new IllegalArgumentException("--type takes a column and its type, as in --type '%s=text'.".formatted(given));
+                throw new IllegalArgumentException(
+                        "--type takes a column and its type, as in --type '%s=text'.".formatted(given));
             }
             byName.put(given.substring(0, sign), given.substring(sign + 1));
         }
@@ -137,6 +155,8 @@ final class CsvOptions {
     }
 
     static String join(List<String> names) {
-        return names.stream().map(name -> name.isEmpty() ? "" : CSVFormat.RFC4180.format(name)).collect(Collectors.joining(","));
+        return names.stream()
+                .map(name -> name.isEmpty() ? "" : CSVFormat.RFC4180.format(name))
+                .collect(Collectors.joining(","));
     }
 }

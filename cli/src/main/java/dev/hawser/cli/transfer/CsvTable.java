@@ -1,7 +1,5 @@
 package dev.hawser.cli.transfer;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.HashSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -9,18 +7,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.jspecify.annotations.Nullable;
@@ -100,12 +99,14 @@ final class CsvTable {
         List<Row> candidates = sample.stream()
                 .filter(row -> row.line > 1 || !isSeparatorLine(row))
                 .toList();
-        header = chosenNames != null && !options.hasHeader() ? new Row(0, chosenNames) : candidates.stream()
-                .filter(row -> headerLine != null
-                        || row.filled() > 1
-                        || row.cells.get(0).isBlank())
-                .findFirst()
-                .orElse(candidates.isEmpty() ? new Row(1, List.of()) : candidates.get(0));
+        header = chosenNames != null && !options.hasHeader()
+                ? new Row(0, chosenNames)
+                : candidates.stream()
+                        .filter(row -> headerLine != null
+                                || row.filled() > 1
+                                || row.cells.get(0).isBlank())
+                        .findFirst()
+                        .orElse(candidates.isEmpty() ? new Row(1, List.of()) : candidates.get(0));
         sample.stream().filter(row -> row.line < header.line).forEach(titles::add);
         firstRows = sample.stream().filter(row -> row.line > header.line).toList();
     }
@@ -113,18 +114,22 @@ final class CsvTable {
     static CsvTable of(TextFile file, CsvOptions options) throws IOException {
         String separator = options.separator();
         List<CsvTable> readings = new ArrayList<>();
-        for (DialectSurvey survey : DialectSurvey.of(file, options, separator == null ? separatorsOf(file) : List.of(separator))) {
+        for (DialectSurvey survey :
+                DialectSurvey.of(file, options, separator == null ? separatorsOf(file) : List.of(separator))) {
             readings.add(new CsvTable(file, options, survey, survey.dialect()));
         }
         CsvTable best = choose(readings, file);
         best.survey.refuseDoubt();
         if (options.headerLine != null && best.header.line != options.headerLine) {
             throw file.badLine(options.headerLine, "no row begins there, so it cannot be the header");
-        } else if (!options.hasHeader() && !best.firstRows.isEmpty() && best.firstRows.get(0).names().equals(best.header.names())) {
+        } else if (!options.hasHeader()
+                && !best.firstRows.isEmpty()
+                && best.firstRows.get(0).names().equals(best.header.names())) {
             long line = best.firstRows.get(0).line;
             throw file.badLine(line, "this is a header, so give --header " + line);
         }
-        boolean isSpacedOut = options.hasHeader() && best.header.cells.stream().skip(1).anyMatch(name -> name.startsWith(" "));
+        boolean isSpacedOut =
+                options.hasHeader() && best.header.cells.stream().skip(1).anyMatch(name -> name.startsWith(" "));
         CsvTable table = isSpacedOut ? new CsvTable(file, options, best.survey, best.dialect.trimming()) : best;
         if (table.chosenNames == null && table.beginsWithRowNumbers()) {
             table.chosenNames = table.header.cells;
@@ -134,11 +139,15 @@ final class CsvTable {
 
     /** Tells whether the only column without a name is the first, and counts the rows, as pandas and R have it. */
     private boolean beginsWithRowNumbers() throws IOException {
-        if (header.cells.size() < 2 || header.filled() < header.cells.size() - 1 || !header.cells.get(0).isBlank() || firstRows.isEmpty()) {
+        if (header.cells.size() < 2
+                || header.filled() < header.cells.size() - 1
+                || !header.cells.get(0).isBlank()
+                || firstRows.isEmpty()) {
             return false;
         }
         var next = new AtomicLong(firstRows.get(0).cells.get(0).equals("1") ? 1 : 0);
-        return read(row -> row.line <= header.line || row.cells.get(0).equals(Long.toString(next.getAndIncrement())), true);
+        return read(
+                row -> row.line <= header.line || row.cells.get(0).equals(Long.toString(next.getAndIncrement())), true);
     }
 
     private static List<String> separatorsOf(TextFile file) throws IOException {
@@ -265,7 +274,8 @@ final class CsvTable {
         dialect.addTo(plan);
         titles.stream()
                 .filter(title -> !isSeparatorLine(title))
-                .forEach(title -> plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
+                .forEach(title ->
+                        plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
         repeats.forEach(line -> plan.note("Line %d is left out, as it repeats the header or a title.".formatted(line)));
         if (header.line > 0) {
             plan.option("--header", header.line);
@@ -354,7 +364,8 @@ final class CsvTable {
                     .lines()
                     .filter(line -> !line.isBlank())
                     .toList();
-            if (lines.size() > 1 && lines.stream().allMatch(line -> separator.split(line, -1).length == row.cells.size())) {
+            if (lines.size() > 1
+                    && lines.stream().allMatch(line -> separator.split(line, -1).length == row.cells.size())) {
                 throw file.badLine(
                         row.line,
                         "a quoted cell goes over several lines, each of which looks like a whole row. Give --quotes none if they are rows, or --quotes double");
@@ -369,12 +380,17 @@ final class CsvTable {
             boolean isNamed = column < names.size() && !names.get(column).isBlank();
             if (column >= row.cells.size()
                     ? isNamed
-                    : !isNamed && (chosenNames == null || column >= names.size()) && !row.cells.get(column).isBlank()) {
+                    : !isNamed
+                            && (chosenNames == null || column >= names.size())
+                            && !row.cells.get(column).isBlank()) {
                 if (options.columns() != null) {
-                    throw file.badLine(row.line, "it has %d cells, and --columns names %d".formatted(row.cells.size(), names.size()));
+                    throw file.badLine(
+                            row.line,
+                            "it has %d cells, and --columns names %d".formatted(row.cells.size(), names.size()));
                 }
                 String fault = row.cells.size() == names.size()
-                        ? "column %d has no name in the header, on line %d. To name it or leave it out, give --header %2$d and --columns".formatted(column + 1, header.line)
+                        ? "column %d has no name in the header, on line %d. To name it or leave it out, give --header %2$d and --columns"
+                                .formatted(column + 1, header.line)
                         : "it has %d cells, and the header on line %d has %d"
                                 .formatted(row.cells.size(), header.line, names.size());
                 throw file.badLine(

@@ -1,21 +1,22 @@
 package dev.hawser.cli.transfer;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.server.json.JsonEntry;
+import java.io.File;
 import java.util.Collection;
 import java.util.Comparator;
-import java.io.File;
-import java.util.function.Function;
 import java.util.HashSet;
-import dev.hawser.server.json.JsonEntry;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
 /** Where a row or a record goes: its share, map and key, which may each come from its fields. */
 final class Destination {
     private static final Pattern PLACEHOLDER = Pattern.compile("\\{([^{}]+)}");
@@ -91,7 +92,8 @@ final class Destination {
 
     /** Takes the values of the fields, which it may change, and their texts by name. */
     JsonEntry toEntry(ObjectNode fields, UnaryOperator<String> texts) {
-        ObjectNode line = fields.objectNode().put("share", share.apply(texts)).put("collection", collection.apply(texts));
+        ObjectNode line =
+                fields.objectNode().put("share", share.apply(texts)).put("collection", collection.apply(texts));
         ArrayNode parts = line.arrayNode();
         for (String name : key) {
             JsonNode part = fields.get(name);
@@ -107,6 +109,8 @@ final class Destination {
     }
 
     void addTo(Plan plan) {
-        plan.option("--share", shareTemplate).option("--collection", collectionTemplate).option("--key", CsvOptions.join(key));
+        plan.option("--share", shareTemplate)
+                .option("--collection", collectionTemplate)
+                .option("--key", CsvOptions.join(key));
     }
 }

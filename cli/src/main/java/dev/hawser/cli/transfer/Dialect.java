@@ -1,11 +1,12 @@
 package dev.hawser.cli.transfer;
 
+import java.io.IOException;
+import java.io.Reader;
+import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
-import java.io.IOException;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.QuoteMode;
-import java.io.Reader;
+
 /**
  * How a table's text is cut into cells. Spreadsheets quote, while the text of PostgreSQL's COPY and of MySQL has backslashes.
  *

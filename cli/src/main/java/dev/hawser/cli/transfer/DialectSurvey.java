@@ -3,9 +3,10 @@ package dev.hawser.cli.transfer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
 /** Finds the {@link Dialect} that a table would have with one separator. Where two would give other cells, it names the doubt. */
 final class DialectSurvey {
     private static final Pattern QUOTED = Pattern.compile("\"([^\"]|\"\")*+\"");
@@ -77,7 +78,11 @@ final class DialectSurvey {
             } else {
                 takeBackslashes(number, cell);
                 if (cell.startsWith("\"")) {
-                    takeQuotes(number, QUOTED.matcher(cell).matches() ? cell : cell.replace("\\\\", "b").replace("\\\"", "q"));
+                    takeQuotes(
+                            number,
+                            QUOTED.matcher(cell).matches()
+                                    ? cell
+                                    : cell.replace("\\\\", "b").replace("\\\"", "q"));
                 }
             }
         }
@@ -133,9 +138,13 @@ final class DialectSurvey {
 
     private String findNullMark() {
         if (dumpedNull == 0 && wordNull > 0) {
-            doubt(wordNull, "NULL may be text, or a database's word for an absent value. Give --null NULL, or --null '' for text");
+            doubt(
+                    wordNull,
+                    "NULL may be text, or a database's word for an absent value. Give --null NULL, or --null '' for text");
         } else if (dumpedNull > 0 && hasEmptyCell && !isTab()) {
-            doubt(dumpedNull, "\\N may stand for an absent value, or the empty cells may. Give --null '\\N' or --null ''");
+            doubt(
+                    dumpedNull,
+                    "\\N may stand for an absent value, or the empty cells may. Give --null '\\N' or --null ''");
         }
         return dumpedNull > 0 ? Dialect.DUMPED_NULL : "";
     }
@@ -146,7 +155,9 @@ final class DialectSurvey {
         } else if (isTab() && dumpedNull > 0) {
             return Dialect.Escapes.BACKSLASH;
         } else if (escape > 0 && (isTab() || dumpedNull > 0 || !options.hasHeader())) {
-            doubt(escape, "a backslash may be text, or an escape as PostgreSQL's COPY and MySQL write it. Give --escapes none or --escapes backslash");
+            doubt(
+                    escape,
+                    "a backslash may be text, or an escape as PostgreSQL's COPY and MySQL write it. Give --escapes none or --escapes backslash");
         }
         return Dialect.Escapes.NONE;
     }
@@ -157,7 +168,9 @@ final class DialectSurvey {
         }
         long doubtful = quotedOnlyAtStart > 0 ? 0 : isDump || !options.hasHeader() ? quoted : needlesslyQuoted;
         if (doubtful > 0) {
-            doubt(doubtful, "the quotation marks around a cell may be a part of its text. Give --quotes none if they are, or --quotes double");
+            doubt(
+                    doubtful,
+                    "the quotation marks around a cell may be a part of its text. Give --quotes none if they are, or --quotes double");
         }
         return isDump || quotedOnlyAtStart > 0 ? Dialect.Quotes.NONE : Dialect.Quotes.DOUBLE;
     }

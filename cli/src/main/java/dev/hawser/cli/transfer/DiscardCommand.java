@@ -1,13 +1,14 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.wire.ClosedShare;
-import picocli.CommandLine.Command;
 import dev.hawser.cli.common.Futures;
-import java.util.HashSet;
 import dev.hawser.client.HawserClient;
-import java.util.List;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.wire.ClosedShare;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import picocli.CommandLine.Command;
+
 @Command(
         name = "discard",
         header = "Delete the shares that an import or a restore has left closed.",
@@ -18,8 +19,14 @@ public final class DiscardCommand extends ClosedSharesCommand {
         for (List<ClosedShare> batch : Batches.of(shares)) {
             // One that has been reopened since may have commits of applications.
             Set<ClosedShare> stillClosed = new HashSet<>(hawser.closedShares());
-            List<ListedShare> doomed = batch.stream().filter(stillClosed::contains).map(ClosedShare::share).toList();
-            doomed.stream().map(share -> hawser.deleteAsync(share.name(), share.id())).toList().forEach(Futures::await);
+            List<ListedShare> doomed = batch.stream()
+                    .filter(stillClosed::contains)
+                    .map(ClosedShare::share)
+                    .toList();
+            doomed.stream()
+                    .map(share -> hawser.deleteAsync(share.name(), share.id()))
+                    .toList()
+                    .forEach(Futures::await);
             doomed.forEach(share -> out().println("Deleted '" + share.name() + "'."));
         }
     }

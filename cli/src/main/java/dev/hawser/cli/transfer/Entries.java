@@ -1,8 +1,8 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import java.util.List;
@@ -32,8 +32,7 @@ record Entries(String share, List<Change.Put> puts, Consumer<Pages> keyTypeCheck
     @Override
     public void write(ShareWriter writer) {
         keyTypeCheck.accept(writer.base().pages());
-        var range =
-                new KeyRange(puts.get(0).key(), end());
+        var range = new KeyRange(puts.get(0).key(), end());
         if (conflicts.rule() == Conflicts.Rule.OVERWRITE) {
             puts.forEach(writer::write);
         } else if (writer.base().pages().firstIn(range) == null) {

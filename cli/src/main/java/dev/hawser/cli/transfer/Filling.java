@@ -1,30 +1,31 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.function.BiConsumer;
+import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.kernel.objects.Change;
-import java.util.function.Consumer;
-import dev.hawser.client.HawserClient;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.cli.common.LeasedKeys;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import dev.hawser.cli.common.UnheldLease;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.Spool;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawTransaction;
-import dev.hawser.kernel.values.Reference;
-import java.util.Set;
-import dev.hawser.Share;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.values.Reference;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import dev.hawser.cli.common.UnheldLease;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Creates shares closed, and fills them in many transactions. No application can use them meanwhile, so a later run simply writes what they
  * lack. Each transaction reads the share's {@link LoadNote}, so one that comes after the end of another run writes nothing.
@@ -111,8 +112,7 @@ public final class Filling {
             List<Share> opened = generations.open(batch);
             for (ListedShare share : batch) {
                 // A restore keeps the notes of imports, so that those are still not repeated.
-                Pages objects = LoadNote.removeFrom(
-                        spool.read(share), note -> begun.run() > 0 || note.run() == 0);
+                Pages objects = LoadNote.removeFrom(spool.read(share), note -> begun.run() > 0 || note.run() == 0);
                 fill(share.name(), Arrival.of(objects, redirect));
             }
             submitPending();
@@ -185,7 +185,10 @@ public final class Filling {
     /** Notes that the shares are whole, and opens them all at once. */
     void finish() {
         end(LoadNote.finished(begun.run()));
-        hawser.reopen(ids.keySet().stream().map(generations::closed).filter(Objects::nonNull).toList());
+        hawser.reopen(ids.keySet().stream()
+                .map(generations::closed)
+                .filter(Objects::nonNull)
+                .toList());
     }
 
     private void end(LoadNote last) {

@@ -1,20 +1,21 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.wire.ClosedShare;
-import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import dev.hawser.client.view.CountedShare;
-import dev.hawser.cli.common.Futures;
-import java.util.HashMap;
-import dev.hawser.client.HawserClient;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.Map;
 import dev.hawser.NoSuchShareException;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.Share;
 import dev.hawser.ShareDeletedException;
+import dev.hawser.cli.common.Futures;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.view.CountedShare;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.json.TypedJson;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** Which shares have the names that a load needs, and which of them are closed. Of the data groups, it asks only those of these shares. */
 public final class Generations {
     private final HawserClient hawser;
@@ -28,7 +29,8 @@ public final class Generations {
         this.filler = filler;
         hawser.fillAs(hawser.canCloseShares() ? filler : 0);
         listClosed();
-        for (List<String> batch : Batches.of(names.stream().distinct().filter(name -> !exists(name)).toList())) {
+        for (List<String> batch : Batches.of(
+                names.stream().distinct().filter(name -> !exists(name)).toList())) {
             batch.stream().map(hawser::remoteAsync).toList().forEach(this::noteIfFound);
         }
     }

@@ -1,12 +1,10 @@
 package dev.hawser.cli.transfer;
 
-import java.util.UUID;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
-import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
@@ -21,6 +19,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +40,7 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
                     .filter(share -> generations.exists(share.name()))
                     .toList();
             if (!existing.isEmpty() && (!fields.isEmpty() || parts.size() > 1)) {
-                List<Share> opened =
-generations.open(existing);
+                List<Share> opened = generations.open(existing);
                 for (ListedShare share : existing) {
                     Pages held = Batches.heldIn(hawser, share.name());
                     found.addAll(compare(share.name(), fields, parts, held, spool.read(share)));

@@ -1,16 +1,11 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.client.HawserClient;
-import java.util.List;
-import dev.hawser.Hawser;
 import dev.hawser.cli.backup.ScratchFile;
+import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.kernel.values.Reference;
-import dev.hawser.server.json.TypedJson;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,9 +14,8 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -31,7 +25,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        header = "Load the lines of JSON that 'hawser export' prints, a table in CSV, a database's dump, or JSON records.",
+        header =
+                "Load the lines of JSON that 'hawser export' prints, a table in CSV, a database's dump, or JSON records.",
         description =
                 "It checks the whole file before it writes anything, and prints its plan for a table. New shares stay closed until"
                         + " they are whole, and those in use get one commit. If it is interrupted, run it again. It needs room for the data in TMPDIR.")
@@ -54,7 +49,8 @@ public final class ImportCommand extends PrintingCommand {
 
     @Option(
             names = "--in-steps",
-            description = "If the changes to shares that are in use do not fit into one commit, make several. Applications see each.")
+            description =
+                    "If the changes to shares that are in use do not fit into one commit, make several. Applications see each.")
     private boolean inSteps;
 
     @Option(
@@ -71,7 +67,10 @@ public final class ImportCommand extends PrintingCommand {
     @Option(names = "--dry-run", description = "Only check the file, and print the plan.")
     private boolean isDryRun;
 
-    @Option(names = "--plan", paramLabel = "FILE", description = "Follow a plan that --dry-run has printed, in place of the options below.")
+    @Option(
+            names = "--plan",
+            paramLabel = "FILE",
+            description = "Follow a plan that --dry-run has printed, in place of the options below.")
     private @Nullable Path savedPlan;
 
     @ArgGroup(exclusive = false, heading = "%nFor tables and plain JSON records, which become the entries of a map:%n")
@@ -121,7 +120,11 @@ public final class ImportCommand extends PrintingCommand {
             var importer = new Importer(hawser, staged, again);
             if (source instanceof CsvEntries table
                     && table.agreeWith(HeldTypes.find(
-                            table.inferredFields(), table.keyNames(), staged.spool(), hawser, importer.generations()))) {
+                            table.inferredFields(),
+                            table.keyNames(),
+                            staged.spool(),
+                            hawser,
+                            importer.generations()))) {
                 staged = new Staging(file, table, scratch.newSpool()).run();
             }
             printPlan(source, staged.entries());
@@ -129,7 +132,9 @@ public final class ImportCommand extends PrintingCommand {
                 return;
             }
             write(importer, staged.spool(), hawser);
-            out().printf("Imported %,d objects into %,d shares.%n", staged.entries(), staged.spool().shares().size());
+            out().printf(
+                            "Imported %,d objects into %,d shares.%n",
+                            staged.entries(), staged.spool().shares().size());
         }
     }
 
@@ -137,7 +142,8 @@ public final class ImportCommand extends PrintingCommand {
     private void printPlan(EntrySource source, long entries) {
         var plan = new Plan();
         if (!(source instanceof JsonLines)) {
-            plan.note("The plan. To correct it, give other options, or save it with --dry-run, edit it, and give it with --plan.");
+            plan.note(
+                    "The plan. To correct it, give other options, or save it with --dry-run, edit it, and give it with --plan.");
         }
         source.addTo(plan);
         out().print(plan.note("The file has %,d objects, and no bad line.".formatted(entries)));
@@ -148,14 +154,15 @@ public final class ImportCommand extends PrintingCommand {
         var conflicts = new Conflicts(
                 overwrites ? Conflicts.Rule.OVERWRITE : keepsExisting ? Conflicts.Rule.KEEP : Conflicts.Rule.REFUSE);
         try {
-            importer.load(spool, new BulkWriter(hawser, "import"), conflicts, hawser.commitLimit(), inSteps).forEach(out()::println);
+            importer.load(spool, new BulkWriter(hawser, "import"), conflicts, hawser.commitLimit(), inSteps)
+                    .forEach(out()::println);
         } catch (RuntimeException stopped) {
             List<String> closed = importer.closedShares();
             if (!closed.isEmpty()) {
                 err().printf(
-                        "hawser: %,d new shares, such as '%s', stay closed until this file has been imported. To give it up, or to import a"
-                                + " mended file, run 'hawser discard' on them.%n",
-                        closed.size(), closed.get(0));
+                                "hawser: %,d new shares, such as '%s', stay closed until this file has been imported. To give it up, or to import a"
+                                        + " mended file, run 'hawser discard' on them.%n",
+                                closed.size(), closed.get(0));
             }
             throw stopped;
         }
@@ -166,7 +173,8 @@ public final class ImportCommand extends PrintingCommand {
         String start = startOf(file);
         boolean isArray = start.startsWith("[{") || start.equals("[]");
         boolean isJson = file.name().matches("(?is).*\\.(nd)?jsonl?")
-                || ((isArray || start.isEmpty() || start.startsWith("{")) && !file.name().matches("(?is).*\\.[ct]sv"));
+                || ((isArray || start.isEmpty() || start.startsWith("{"))
+                        && !file.name().matches("(?is).*\\.[ct]sv"));
         if (isJson && options == null && !start.startsWith("[")) {
             return new JsonLines(file);
         }

@@ -1,19 +1,20 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.values.Reference;
+import dev.hawser.server.json.TypedJson;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
 import java.util.Map;
 import java.util.Optional;
-import dev.hawser.kernel.values.Reference;
-import dev.hawser.client.backup.Spool;
-import java.util.stream.Stream;
-import dev.hawser.server.json.TypedJson;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
 /**
  * Writes a file's shares so that no application takes a part for the whole. It fills the new shares while they are closed, then writes to
  * those in use, and then opens the new ones. It can be interrupted at any point, and run again from any machine.
@@ -30,7 +31,8 @@ final class Importer {
     Importer(HawserClient hawser, Staging file, boolean again) {
         this.hawser = hawser;
         id = file.id();
-        List<String> written = file.spool().shares().stream().map(ListedShare::name).toList();
+        List<String> written =
+                file.spool().shares().stream().map(ListedShare::name).toList();
         hasReferences = !file.referencedShares().isEmpty();
         names = Stream.concat(written.stream(), file.referencedShares().stream().sorted())
                 .distinct()
@@ -38,7 +40,14 @@ final class Importer {
         // This is negative, and so neither 0 nor the number of restores.
         generations = new Generations(hawser, names, HexFormat.fromHexDigitsToLong(id, 0, 16) | Long.MIN_VALUE);
         written.forEach(generations::requireNoOtherFiller);
-        progress = new Progress(hawser, generations, Stream.concat(written.stream(), closedShares().stream()).distinct().toList(), id, again);
+        progress = new Progress(
+                hawser,
+                generations,
+                Stream.concat(written.stream(), closedShares().stream())
+                        .distinct()
+                        .toList(),
+                id,
+                again);
     }
 
     Generations generations() {

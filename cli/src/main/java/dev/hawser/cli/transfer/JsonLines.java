@@ -49,13 +49,16 @@ record JsonLines(TextFile file) implements EntrySource {
             }
             return JsonEntry.of(line);
         } catch (JsonProcessingException malformed) {
-            throw new IllegalArgumentException("each line must be one whole JSON object. " + describe(malformed), malformed);
+            throw new IllegalArgumentException(
+                    "each line must be one whole JSON object. " + describe(malformed), malformed);
         }
     }
 
     static String describe(JsonProcessingException malformed) {
         // The rest of the library's message is about its own settings.
         String what = malformed.getOriginalMessage().split(": | \\(start marker| \\(bound as| for `", 2)[0];
-        return malformed.getLocation() == null ? what : what + " at column " + malformed.getLocation().getColumnNr();
+        return malformed.getLocation() == null
+                ? what
+                : what + " at column " + malformed.getLocation().getColumnNr();
     }
 }

@@ -1,26 +1,27 @@
 package dev.hawser.cli.transfer;
 
-import java.time.Instant;
-import java.util.LinkedHashSet;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import java.io.IOException;
-import dev.hawser.server.json.JsonEntry;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.server.json.JsonEntry;
+import java.io.IOException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.ObjectReader;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+
 /** Makes an entry of a map from each plain JSON record. The records follow one another, as on lines, or are the elements of an array. */
 final class JsonRecords implements EntrySource {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -37,8 +38,8 @@ final class JsonRecords implements EntrySource {
     JsonRecords(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
         if (options.isAboutCells()) {
-            throw new IllegalArgumentException(
-                    file.name() + " is JSON, so of the options for tables it takes only --share, --collection, --key and --type.");
+            throw new IllegalArgumentException(file.name()
+                    + " is JSON, so of the options for tables it takes only --share, --collection, --key and --type.");
         }
         Set<String> names = new LinkedHashSet<>();
         read((line, record) -> record.fieldNames().forEachRemaining(names::add));
@@ -49,20 +50,24 @@ final class JsonRecords implements EntrySource {
                 .orElseThrow(() -> new IllegalArgumentException(
                         "No record of %s has the field '%s'. Nothing was imported.".formatted(file.name(), name)));
         destination = new Destination(file, options, List.copyOf(names), require);
-        options.types().forEach((name, type) -> typed.computeIfAbsent(require.apply(name), field -> new CsvColumn(field, 0))
-                .setType(type));
+        options.types()
+                .forEach((name, type) -> typed.computeIfAbsent(require.apply(name), field -> new CsvColumn(field, 0))
+                        .setType(type));
     }
 
     @Override
     public void forEach(Consumer<EntrySource.Line> action) throws IOException {
         // The length only sizes the chunks that are decoded together.
-        read((line, record) -> action.accept(new EntrySource.Line(line, 32 * (1 + record.size()), () -> toEntry(record))));
+        read((line, record) ->
+                action.accept(new EntrySource.Line(line, 32 * (1 + record.size()), () -> toEntry(record))));
     }
 
     private void read(BiConsumer<Long, JsonNode> visitor) throws IOException {
         try (JsonParser parser = JSON.createParser(file.open())) {
             boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
-            for (JsonToken next = isArray ? parser.nextToken() : parser.currentToken(); next != null; next = parser.nextToken()) {
+            for (JsonToken next = isArray ? parser.nextToken() : parser.currentToken();
+                    next != null;
+                    next = parser.nextToken()) {
                 long line = parser.currentTokenLocation().getLineNr();
                 if (next == JsonToken.START_OBJECT) {
                     visitor.accept(line, JSON.readTree(parser));
@@ -71,7 +76,9 @@ final class JsonRecords implements EntrySource {
                 }
             }
         } catch (JsonProcessingException malformed) {
-            long line = malformed.getLocation() == null ? 1 : malformed.getLocation().getLineNr();
+            long line = malformed.getLocation() == null
+                    ? 1
+                    : malformed.getLocation().getLineNr();
             if (malformed.getOriginalMessage().contains("code 0)")) {
                 file.requireText(line, "\0");
             }
@@ -84,7 +91,9 @@ final class JsonRecords implements EntrySource {
         for (Map.Entry<String, JsonNode> field : record.properties()) {
             CsvColumn type = typed.get(field.getKey());
             JsonNode value = field.getValue();
-            value = type != null && value.isValueNode() && !value.isNull() ? type.valueOf(value.asText()) : plain(value);
+            value = type != null && value.isValueNode() && !value.isNull()
+                    ? type.valueOf(value.asText())
+                    : plain(value);
             if (value != null && !value.isNull()) {
                 fields.set(field.getKey(), value);
             }
@@ -108,7 +117,8 @@ final class JsonRecords implements EntrySource {
             return NODES.objectNode().set("$instant", value.path("$date"));
         } else if (value.size() == 1 && value.path("$date").has("$numberLong")) {
             long millis = Long.parseLong(value.at("/$date/$numberLong").asText());
-            return NODES.objectNode().put("$instant", Instant.ofEpochMilli(millis).toString());
+            return NODES.objectNode()
+                    .put("$instant", Instant.ofEpochMilli(millis).toString());
         } else if (value.size() == 1 && value.has("$numberLong")) {
             return NODES.objectNode().set("$integer", value.path("$numberLong"));
         } else if (value.size() == 1 && value.has("$numberDecimal")) {

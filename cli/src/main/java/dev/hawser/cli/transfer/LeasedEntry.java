@@ -1,9 +1,9 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
 import java.util.function.Consumer;
 
 /** Loads a leased entry with its note. The check throws if the share has the collection with another type of key. */

@@ -1,28 +1,29 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.objects.Fields;
-import java.util.HexFormat;
+import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
-import java.util.Iterator;
-import dev.hawser.kernel.keys.Key;
-import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.Map;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hawser.client.copy.Pages;
-import java.util.function.Predicate;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.client.backup.Spool;
-import java.util.stream.Stream;
-import java.util.TreeMap;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Values;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What an import or a restore has done in one share. It is an entry of the share's map {@code $imports}, under an id that stands for what is
  * loaded. So it commits with the data, and is in every backup that has the data.

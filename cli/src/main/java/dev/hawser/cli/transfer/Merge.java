@@ -1,32 +1,33 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.cli.common.UnheldLease;
+import dev.hawser.client.HawserClient;
+import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.copy.PageCursor;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.KeyTypeCheck;
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import dev.hawser.client.HawserClient;
-import dev.hawser.client.collections.InOrder;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.client.raw.KeyTypeCheck;
+import dev.hawser.kernel.values.Reference;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.hawser.kernel.history.ListedShare;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.hawser.client.copy.PageCursor;
-import dev.hawser.client.copy.Pages;
-import dev.hawser.kernel.values.Reference;
-import dev.hawser.Share;
-import dev.hawser.client.backup.Spool;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import dev.hawser.cli.common.UnheldLease;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Imports into shares that are in use. That takes one commit, or if the user allows it several, one after another. Each commit notes how far
  * it has come in its shares, and a later run goes on from there, whatever applications have done to the keys before.
@@ -88,7 +89,8 @@ final class Merge {
     }
 
     private void count(Step step, int commitLimit) {
-        if (step instanceof Sequence && !fits(step.bytes() + BYTES_PER_SHARE, step.items() + ITEMS_PER_SHARE, commitLimit)) {
+        if (step instanceof Sequence
+                && !fits(step.bytes() + BYTES_PER_SHARE, step.items() + ITEMS_PER_SHARE, commitLimit)) {
             throw new IllegalStateException(
                     "%s is too large for one commit, and the share is in use. Import it into a new share. Nothing was imported."
                             .formatted(step));

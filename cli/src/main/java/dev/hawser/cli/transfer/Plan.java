@@ -1,9 +1,10 @@
 package dev.hawser.cli.transfer;
 
-import picocli.CommandLine;
 import java.nio.file.Files;
-import java.util.Locale;
 import java.nio.file.Path;
+import java.util.Locale;
+import picocli.CommandLine;
+
 /** How a file of rows or records is read, as the options that say so. It is printed in the form that {@code --plan} reads back. */
 final class Plan {
     private final StringBuilder text = new StringBuilder();
@@ -43,7 +44,12 @@ final class Plan {
         }
         return value.matches("[^'\\\\\\r\\n]*")
                 ? "'" + value + "'"
-                : '"' + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n").replace("\r", "\\r") + '"';
+                : '"'
+                        + value.replace("\\", "\\\\")
+                                .replace("\"", "\\\"")
+                                .replace("\n", "\\n")
+                                .replace("\r", "\\r")
+                        + '"';
     }
 
     @Override

@@ -1,15 +1,16 @@
 package dev.hawser.cli.transfer;
 
-import java.util.Collections;
-import java.util.HashMap;
 import dev.hawser.Hawser;
-import dev.hawser.kernel.keys.Key;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hawser.Share;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** How far the import of one file has come, by the {@link LoadNote}s in its shares. */
 final class Progress {
     private final String id;
@@ -25,7 +26,8 @@ final class Progress {
         this.id = id;
         Batches.withNotes(hawser, shares.stream().filter(generations::exists).toList(), opened -> {
             for (Share share : opened) {
-                LoadNote note = LoadNote.allIn(Batches.heldIn(hawser, share.name())).get(id);
+                LoadNote note =
+                        LoadNote.allIn(Batches.heldIn(hawser, share.name())).get(id);
                 if (note != null) {
                     notes.put(share.name(), note);
                 }

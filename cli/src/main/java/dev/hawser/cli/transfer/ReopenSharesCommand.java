@@ -1,15 +1,16 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.Share;
 import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.kernel.wire.ClosedShare;
-import java.util.stream.Collectors;
-import picocli.CommandLine.Command;
-import java.util.function.Consumer;
 import dev.hawser.client.HawserClient;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.wire.ClosedShare;
 import java.util.List;
 import java.util.Map;
-import dev.hawser.Share;
-import dev.hawser.client.raw.ShareWriter;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+
 @Command(
         name = "reopen",
         header = "Let applications use the shares that 'hawser restore --shares' has brought back.",
@@ -21,14 +22,20 @@ public final class ReopenSharesCommand extends ClosedSharesCommand {
     void apply(HawserClient hawser, List<ClosedShare> shares) {
         Map<Long, List<String>> byFiller = shares.stream()
                 .collect(Collectors.groupingBy(
-                        ClosedShare::filler, Collectors.mapping(closed -> closed.share().name(), Collectors.toList())));
-        forEachBatch(hawser, byFiller, opened -> opened.forEach(share -> heldIds(share, LoadNote.allIn(Batches.heldIn(hawser, share.name())))));
+                        ClosedShare::filler,
+                        Collectors.mapping(closed -> closed.share().name(), Collectors.toList())));
+        forEachBatch(
+                hawser,
+                byFiller,
+                opened ->
+                        opened.forEach(share -> heldIds(share, LoadNote.allIn(Batches.heldIn(hawser, share.name())))));
         var writes = new BulkWriter(hawser, "reopening");
         // A backup goes by the notes.
         forEachBatch(hawser, byFiller, opened -> {
             writes.submit(tx -> opened.forEach(share -> {
                 ShareWriter writer = tx.writer(share.name());
-                heldIds(share, LoadNote.readAll(writer)).forEach(id -> LoadNote.finished(0).write(writer, id));
+                heldIds(share, LoadNote.readAll(writer))
+                        .forEach(id -> LoadNote.finished(0).write(writer, id));
             }));
             writes.awaitAll();
         });
@@ -36,7 +43,8 @@ public final class ReopenSharesCommand extends ClosedSharesCommand {
         out().printf("Reopened %,d shares.%n", shares.size());
     }
 
-    private static void forEachBatch(HawserClient hawser, Map<Long, List<String>> byFiller, Consumer<List<Share>> action) {
+    private static void forEachBatch(
+            HawserClient hawser, Map<Long, List<String>> byFiller, Consumer<List<Share>> action) {
         byFiller.forEach((filler, names) -> {
             hawser.fillAs(filler);
             Batches.withNotes(hawser, names, action);

@@ -1,16 +1,17 @@
 package dev.hawser.cli.transfer;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import dev.hawser.client.collections.InOrder;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.client.collections.InOrder;
-import dev.hawser.kernel.keys.Key;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import dev.hawser.client.copy.Pages;
-import dev.hawser.client.raw.ShareWriter;
+
 /** Loads a list or a queue. Two orders cannot be merged, so it counts as one value, which one commit keeps or replaces. */
 final class Sequence implements Step {
     private final String share;
@@ -67,8 +68,8 @@ final class Sequence implements Step {
         InOrder.visit(
                 pages,
                 collection.range(),
-                (key, object) -> seen.add(
-                        Map.entry(collection.kind() == CollectionKind.LIST ? key : Key.EMPTY, ByteBuffer.wrap(object))));
+                (key, object) -> seen.add(Map.entry(
+                        collection.kind() == CollectionKind.LIST ? key : Key.EMPTY, ByteBuffer.wrap(object))));
         return seen;
     }
 

@@ -1,18 +1,14 @@
 package dev.hawser.cli.transfer;
 
-import java.nio.ByteBuffer;
-import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.commit.Fingerprints;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Effects;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
@@ -23,6 +19,8 @@ import dev.hawser.server.directory.Shares;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -30,10 +28,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Checks all of a file and sorts it by share, before anything is written. The lines are decoded on all processors, while the next are read. */
 final class Staging {

@@ -1,8 +1,9 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+
 /** A part of an import into one share that is in use. Its reads keep it from overwriting unasked what has been written since it was planned. */
 interface Step {
     /** About so much goes into a step, or into one of the transactions that fill a closed share. */

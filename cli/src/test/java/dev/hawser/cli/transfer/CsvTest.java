@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.Arguments;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Reference;
@@ -26,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
@@ -138,8 +138,10 @@ class CsvTest {
     /** PostgreSQL and MySQL have written these forms of one table, apart from the line ends. */
     static Stream<Arguments> dumps() {
         String columns = "--columns key,kg,reefer,note";
-        String text = "a>\\N>t>two\\nlines\\tx~b>900>f>\"~c>\\N>\\N>C:\\\\new~d>\\N>t>\"~e>\\N>t>~f>\\N>t> ~g>\\N>t>\\\\N~h>\\N>t>\\N";
-        String mysql = "a>\\N>1>two\\\nlines\\>x~b>900>0>\"~c>\\N>\\N>C:\\\\new~d>\\N>1>\"~e>\\N>1>~f>\\N>1> ~g>\\N>1>\\\\N~h>\\N>1>\\N";
+        String text =
+                "a>\\N>t>two\\nlines\\tx~b>900>f>\"~c>\\N>\\N>C:\\\\new~d>\\N>t>\"~e>\\N>t>~f>\\N>t> ~g>\\N>t>\\\\N~h>\\N>t>\\N";
+        String mysql =
+                "a>\\N>1>two\\\nlines\\>x~b>900>0>\"~c>\\N>\\N>C:\\\\new~d>\\N>1>\"~e>\\N>1>~f>\\N>1> ~g>\\N>1>\\\\N~h>\\N>1>\\N";
         return Stream.of(
                 Arguments.of("key>kg>reefer>note~" + text, null),
                 Arguments.of(text, columns),
@@ -155,7 +157,8 @@ class CsvTest {
 
     @ParameterizedTest
     @MethodSource("dumps")
-    void aDatabasesDumpKeepsItsNullsEscapesQuotesAndBooleans(String table, @Nullable String options) throws IOException {
+    void aDatabasesDumpKeepsItsNullsEscapesQuotesAndBooleans(String table, @Nullable String options)
+            throws IOException {
         assertEntries(read("dump", table, options), """
                 a={"reefer":true,"note":"two\\nlines\\tx"} b={"kg":900,"reefer":false,"note":"\\""} c={"note":"C:\\\\new"} \
                 d={"reefer":true,"note":"\\""} e={"reefer":true,"note":""} f={"reefer":true,"note":" "} \
@@ -323,7 +326,9 @@ class CsvTest {
         CsvEntries entries = open(name, table, options);
         List<JsonNode> lines = linesOf(entries);
         CsvOptions planned = Plan.read(Files.writeString(path.resolveSibling("plan"), plan(entries)));
-        assertThat(linesOf(new CsvEntries(new TextFile(path, "other", null), planned))).as(plan(entries)).isEqualTo(lines);
+        assertThat(linesOf(new CsvEntries(new TextFile(path, "other", null), planned)))
+                .as(plan(entries))
+                .isEqualTo(lines);
         return lines;
     }
 

@@ -1,16 +1,11 @@
 package dev.hawser.cli.transfer;
 
-import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.client.HawserClient;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hawser.Hawser;
-import dev.hawser.cli.transfer.Conflicts.Rule;
 import dev.hawser.Lease;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
@@ -24,32 +19,30 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.cli.backup.Copies;
 import dev.hawser.cli.backup.ScratchFile;
+import dev.hawser.cli.common.BulkWriter;
+import dev.hawser.cli.transfer.Conflicts.Rule;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.RollingCopy;
 import dev.hawser.client.backup.Spool;
-import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.json.TypedJson;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -57,7 +50,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** Stops an import just before or after each of its transactions, or has an application write just then. */
 class ImporterTest {
@@ -101,7 +93,8 @@ class ImporterTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing(boolean afterTheCommit) throws IOException {
+    void afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing(boolean afterTheCommit)
+            throws IOException {
         losesAnswers = afterTheCommit;
         load(linesFor(MANY, newName(), newShare().name()), Rule.REFUSE, number -> true);
         int steps = transactions;
@@ -111,7 +104,8 @@ class ImporterTest {
             Share used = newShare();
             List<String> lines = linesFor(MANY, fresh, used.name());
 
-            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != lost)).hasMessageContaining("killed");
+            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != lost))
+                    .hasMessageContaining("killed");
 
             assertThat(closed()).contains(fresh);
             boolean wasWritten = !queued(used).isEmpty();
@@ -126,13 +120,15 @@ class ImporterTest {
 
             assertWhole(hawser.open(fresh), MANY);
             assertThat(queued(used)).isEqualTo(upTo(MANY).subList(wasWritten ? 1 : 0, MANY));
-            assertThatThrownBy(() -> load(lines, Rule.OVERWRITE, number -> true)).hasMessageContaining("--again");
+            assertThatThrownBy(() -> load(lines, Rule.OVERWRITE, number -> true))
+                    .hasMessageContaining("--again");
         }
     }
 
     @ParameterizedTest
     @CsvSource({"false,false", "true,false", "false,true", "true,true"})
-    void anImportInStepsGoesOnWhereItStoppedWhateverHasBeenDeleted(boolean afterTheCommit, boolean isRepeat) throws Exception {
+    void anImportInStepsGoesOnWhereItStoppedWhateverHasBeenDeleted(boolean afterTheCommit, boolean isRepeat)
+            throws Exception {
         losesAnswers = afterTheCommit;
         inSteps = true;
         List<Share> shares = List.of(newShare(), newShare());
@@ -141,17 +137,26 @@ class ImporterTest {
             String padding = lost + PADDING.repeat(20);
             List<String> lines = shares.stream()
                     .flatMap(share -> upTo(3).stream()
-                            .map(n -> "{'share':'%s','collection':'boxes','key':'%d','value':'%s'}".formatted(share.name(), n, padding)))
+                            .map(n -> "{'share':'%s','collection':'boxes','key':'%d','value':'%s'}"
+                                    .formatted(share.name(), n, padding)))
                     .toList();
             again = false;
             if (isRepeat || lost == 0) {
-                load(lost == 0 && !isRepeat ? lines.stream().map(line -> line.replace("x", "y")).toList() : lines, Rule.REFUSE, number -> true);
+                load(
+                        lost == 0 && !isRepeat
+                                ? lines.stream()
+                                        .map(line -> line.replace("x", "y"))
+                                        .toList()
+                                : lines,
+                        Rule.REFUSE,
+                        number -> true);
                 steps = transactions;
                 takeBoxes(shares);
                 again = isRepeat;
             }
             int failing = lost;
-            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != failing)).hasMessageContaining("killed");
+            assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> number != failing))
+                    .hasMessageContaining("killed");
             List<String> taken = new ArrayList<>(takeBoxes(shares));
 
             // A run of which nothing has committed has not begun.
@@ -184,7 +189,8 @@ class ImporterTest {
         Share gone = newShare();
         String fresh = newName();
         List<String> lines = linesFor(3, fresh, gone.name(), newShare().name());
-        assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> queued(gone).isEmpty())).hasMessageContaining("killed");
+        assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> queued(gone).isEmpty()))
+                .hasMessageContaining("killed");
         hawser.delete(gone.name());
 
         load(lines, Rule.REFUSE, number -> true);
@@ -196,9 +202,11 @@ class ImporterTest {
     @Test
     void anotherFileDoesNotOpenAHalfFilledShare() {
         String name = newName();
-        assertThatThrownBy(() -> load(linesFor(MANY, name), Rule.REFUSE, number -> number < 2)).hasMessageContaining("killed");
+        assertThatThrownBy(() -> load(linesFor(MANY, name), Rule.REFUSE, number -> number < 2))
+                .hasMessageContaining("killed");
 
-        assertThatThrownBy(() -> load(linesFor(3, name), Rule.OVERWRITE, number -> true)).hasMessageContaining("hawser discard");
+        assertThatThrownBy(() -> load(linesFor(3, name), Rule.OVERWRITE, number -> true))
+                .hasMessageContaining("hawser discard");
 
         assertThat(closed()).contains(name);
     }
@@ -219,7 +227,9 @@ class ImporterTest {
         }));
 
         assertThat(queued(hawser.open(name))).isEmpty();
-        assertThat(String.valueOf(stop).contains("another process")).as("%s", stop).isEqualTo(isInUse);
+        assertThat(String.valueOf(stop).contains("another process"))
+                .as("%s", stop)
+                .isEqualTo(isInUse);
     }
 
     @ParameterizedTest
@@ -259,7 +269,8 @@ class ImporterTest {
         })));
 
         assertThat(String.valueOf(refusal).contains("something else")).isEqualTo(rule == Rule.REFUSE);
-        assertThat(List.of(listed(share), queued(share))).containsOnly(rule == Rule.OVERWRITE ? upTo(MANY) : List.of(-1));
+        assertThat(List.of(listed(share), queued(share)))
+                .containsOnly(rule == Rule.OVERWRITE ? upTo(MANY) : List.of(-1));
     }
 
     @ParameterizedTest
@@ -307,7 +318,12 @@ class ImporterTest {
             hawser.delete(name);
             hawser.create(name);
 
-            assertThatThrownBy(() -> importer.load(staged.spool(), new BulkWriter(loading, "import"), new Conflicts(Rule.REFUSE), Attempt.MAX_BYTES, false))
+            assertThatThrownBy(() -> importer.load(
+                            staged.spool(),
+                            new BulkWriter(loading, "import"),
+                            new Conflicts(Rule.REFUSE),
+                            Attempt.MAX_BYTES,
+                            false))
                     .isInstanceOf(ShareDeletedException.class);
         }
     }
@@ -324,8 +340,8 @@ class ImporterTest {
         if (isWritten) {
             commit(tx -> ships.put(tx, "ship", "Ada"));
         }
-        var reference =
-                new Reference(call.name(), new Generations(loading, List.of(call.name()), 0).of(call.name()), Key.EMPTY);
+        var reference = new Reference(
+                call.name(), new Generations(loading, List.of(call.name()), 0).of(call.name()), Key.EMPTY);
         Duration patience = Duration.ofMinutes(1);
         try (var scratch = new ScratchFile(folder)) {
             Spool spool = scratch.newSpool();
@@ -347,7 +363,9 @@ class ImporterTest {
     }
 
     private List<String> closed() {
-        return hawser.closedShares().stream().map(closed -> closed.share().name()).toList();
+        return hawser.closedShares().stream()
+                .map(closed -> closed.share().name())
+                .toList();
     }
 
     private Share newShare() {
@@ -388,7 +406,8 @@ class ImporterTest {
     }
 
     private Staging stage(List<String> lines, ScratchFile scratch) throws IOException {
-        Path path = Files.writeString(folder.resolve("lines"), String.join("\n", lines).replace('\'', '"'));
+        Path path = Files.writeString(
+                folder.resolve("lines"), String.join("\n", lines).replace('\'', '"'));
         var file = new TextFile(path, "lines", null);
         return new Staging(file, new JsonLines(file), scratch.newSpool()).run();
     }
@@ -412,12 +431,17 @@ class ImporterTest {
                         ? CompletableFuture.failedFuture(new IllegalStateException("killed"))
                         : sent.get(sent.size() - 1);
             };
-            var writer =
-                    (Hawser) Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, lossy);
+            var writer = (Hawser)
+                    Proxy.newProxyInstance(Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, lossy);
             Staging staged = stage(lines, scratch);
             try {
                 told = new Importer(client, staged, again)
-                        .load(staged.spool(), new BulkWriter(writer, "import"), new Conflicts(rule), inSteps ? 1 << 20 : client.commitLimit(), inSteps);
+                        .load(
+                                staged.spool(),
+                                new BulkWriter(writer, "import"),
+                                new Conflicts(rule),
+                                inSteps ? 1 << 20 : client.commitLimit(),
+                                inSteps);
             } finally {
                 sent.forEach(outcome -> outcome.handle((done, failure) -> true).join());
                 transactions = count.get();
