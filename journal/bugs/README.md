@@ -126,6 +126,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Plain Java calls destroy data in silence](plain-java-calls-destroy-data.md) | none | lost data | fixed |
 | [A move out of a queue lost unknown fields if `poll` came after the `put`](poll-after-put-loses-unknown-fields.md) | a tester | lost data | fixed |
 | [An old program's put erases a confirmed nested field](put-erases-a-nested-field.md) | K3 | lost data | fixed |
+| [An import drops the rows between two quotation marks of a TSV](quotes-in-a-tsv-swallow-rows.md) | none | lost data | fixed |
 | [`/ready` ignores a group that is moving](ready-ignores-a-moving-group.md) | H1 | lost data | fixed |
 | [Rebuilding an element of a nested list or set, or updating a nested field, drops unknown fields](rebuilt-element-loses-its-fields.md) | K26 | lost data | fixed |
 | [`remove` ends before the new replica has the history](remove-waits-only-for-the-leaders-history.md) | none | lost data | fixed |
@@ -151,6 +152,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A table gives one map the types of another](a-csv-gives-one-map-the-types-of-another.md) | none | wrong answer | fixed |
 | [A table's key columns ignore the types of the map](a-csv-key-column-ignores-the-maps-types.md) | none | wrong answer | fixed |
 | [A console that is cut off shows unavailable areas as empty](a-cut-off-console-shows-empty-areas.md) | none | wrong answer | fixed |
+| [An import stores a database's null marks and escapes as text](a-database-dump-imports-as-wrong-text.md) | none | wrong answer | fixed |
 | [A dropped unique index goes on aborting commits while another waits to be built](a-dropped-unique-index-still-aborts-commits.md) | none | wrong answer | fixed |
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
 | [A gateway's fast clock makes a restore lack commits](a-fast-gateway-clock-makes-a-restore-lack-commits.md) | none | wrong answer | fixed |
@@ -200,6 +202,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
 | [A key whose components were reordered read another entry](a-reordered-key-reads-another-slot.md) | 61 | wrong answer | fixed |
+| [An import that is run again brings back what has been deleted](a-repeated-import-revives-entries.md) | none | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore leaves out an application's consumer that is named like a backup's](a-restore-drops-a-consumer-for-its-name.md) | a-restore-drops-a-consumer-named-like-a-backup | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
@@ -285,6 +288,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A cluster that awaits its restore says that a commit wrote nothing](resolving-before-the-restore.md) | S7 | wrong answer | fixed |
 | [After a restore, resolve throws for the ids that were pending](resolving-late-ids-after-a-restore.md) | V7 | wrong answer | fixed |
 | [`returning` gave a value that the record did not have after the update](returning-gives-a-default-from-before-the-update.md) | a tester | wrong answer | fixed |
+| [Applications see shares while an import or a restore fills them](shares-are-shown-while-they-fill.md) | none | wrong answer | fixed |
 | [Spring's health is up while the copy stands still, and down when one share is lost](spring-health-misjudges-the-view.md) | V5 V6 | wrong answer | fixed |
 | [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
 | [`status` says for ever that a group is electing, when it has no majority](status-says-that-a-stopped-group-is-electing.md) | none | wrong answer | fixed |
