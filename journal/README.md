@@ -130,6 +130,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [new-leaders](new-leaders.md) | Why does a change of leader cost seconds, and when is it worth that? |
 | [planned-restarts](planned-restarts.md) | How can a server restart beside a lost one? |
 | [rolling-upgrades](rolling-upgrades.md) | How does a cluster change its version while it serves? |
+| [helm-upgrades](helm-upgrades.md) | How does `helm upgrade` repair a cluster that is down, and spare one that serves? |
 | [revoking](revoking.md) | How are tokens and keys withdrawn? |
 | [revoking-without-the-directory](revoking-without-the-directory.md) | How does a revocation work with the directory down, with opaque subjects, and after a restore? |
 | [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |

@@ -36,6 +36,8 @@ security:
   jwksUrl: ""
   # What a token's aud must hold. It is required with jwksUrl. With tokenKeys, the default is "hawser".
   tokenAudience: ""
+  # Required with security: what a token's iss must be. With tokenKeys it may be "none", for tokens that have no iss.
+  tokenIssuer: ""
 
 # No two servers share a node. Turn this off only for a trial on fewer nodes than servers.
 oneServerPerNode: true

@@ -20,6 +20,13 @@ security.token-key = "token-keys"
 {{- else }}
 security.jwks-url = {{ quote .jwksUrl }}
 {{- end }}
+{{- if contains "\nsecurity.token-issuer =" (include "hawser.settings" (list "" $.Values.settings)) }}
+{{- fail "Move security.token-issuer from settings to the value security.tokenIssuer." }}
+{{- else if or (empty .tokenIssuer) (and .jwksUrl (eq (toString .tokenIssuer) "none")) }}
+{{- fail "Set security.tokenIssuer to what a token's iss must be. With security.tokenKeys it may be 'none', for tokens that have no iss, such as those of 'hawser security token'." }}
+{{- else if ne .tokenIssuer "none" }}
+security.token-issuer = {{ quote .tokenIssuer }}
+{{- end }}
 {{- if .tokenAudience }}
 security.token-audience = {{ quote .tokenAudience }}
 {{- end }}

@@ -63,3 +63,14 @@ securityContext:
 {{- $cpu := toString .Values.cpu -}}
 {{ divf (trimSuffix "m" $cpu | float64) (ternary 1000 1 (hasSuffix "m" $cpu)) | ceil | max 2 }}
 {{- end -}}
+
+{{/* The metadata of a part of check.yaml. It takes the context, and the part's place in the order of creation. */}}
+{{- define "hawser.checkHook" -}}
+name: {{ include "hawser.name" (first .) }}-check
+labels: {{- include "hawser.labels" (first .) | nindent 2 }}
+annotations:
+  helm.sh/hook: pre-upgrade,pre-rollback
+  helm.sh/hook-weight: {{ last . | quote }}
+  helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
+  helm.sh/hook-output-log-policy: hook-failed
+{{- end -}}

@@ -6,6 +6,7 @@ metadata:
   labels: {{- include "hawser.labels" . | nindent 4 }}
 spec:
   maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow
+  # A pod that is not ready may only lack a majority, and be needed for the next one.
+  unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
     matchLabels: {{- include "hawser.selector" . | nindent 6 }}

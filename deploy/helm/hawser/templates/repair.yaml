@@ -28,15 +28,16 @@ metadata:
 roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}-repair}
 subjects:
   - {kind: ServiceAccount, name: {{ $name }}-repair, namespace: {{ quote .Release.Namespace }}}
-{{- if .Release.IsUpgrade }}
 ---
+# It is no hook, since 'helm upgrade --wait' runs those only once the pods are ready. Its name changes with each revision, and under
+# 'helm template', which counts none, with each change to the pods.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}-repair-{{ .Release.Revision }}
+  name: {{ $name }}-repair-{{ print .Release.Revision (include "hawser.podChecksum" .) | sha256sum | trunc 10 }}
   labels: {{- include "hawser.labels" . | nindent 4 }}
 spec:
-  activeDeadlineSeconds: 600
+  activeDeadlineSeconds: 1800
   template:
     spec:
       serviceAccountName: {{ $name }}-repair
@@ -49,4 +50,3 @@ spec:
           resources:
             requests: {cpu: 100m, memory: 256Mi}
             limits: {memory: 256Mi}
-{{- end }}

@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.setup.CheckRolloutCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.ScopeType;
             ServerCommand.class,
             SecurityCommand.class,
             RevokeCommand.class,
+            CheckRolloutCommand.class,
             ReplaceStuckPodsCommand.class,
             StatusCommand.class,
             DrainCommand.class,

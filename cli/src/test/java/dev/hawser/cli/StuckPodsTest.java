@@ -3,6 +3,7 @@ package dev.hawser.cli;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.hawser.launch.TrialSecurity;
 import java.io.IOException;
@@ -12,47 +13,137 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** The chart's two jobs, against a stand-in for Kubernetes' API. A pod's state is its revision and a word, such as old-ready. */
+@Timeout(120)
 class StuckPodsTest {
     private static final String SET = """
-            {"metadata": {"generation": 2}, "spec": {"replicas": 4}, "status": {"observedGeneration": 2, "updateRevision": "new"}}""";
+            {"metadata": {"generation": 2, "annotations": {"checksum/pods": "present"}},
+             "spec": {"replicas": %d}, "status": {"observedGeneration": 2, "updateRevision": "new"}}""";
     private static final String POD = """
-            {"metadata": {"uid": "u", "labels": {"controller-revision-hash": "%s"}},
-             "status": {"conditions": [{"type": "PodScheduled", "status": "True"}, {"type": "Ready", "status": "%s"}]}}""";
+            {"metadata": {%s "uid": "u", "labels": {"controller-revision-hash": "%s"}},
+             "status": {"conditions": [{"type": "PodScheduled", "status": "True"}, {"type": "Ready", "status": "%s"}],
+                        "containerStatuses": [{"name": "proxy", "started": true}, {"name": "hawser", "started": %b}]}}""";
 
-    @Test
-    void onlyAPodThatIsOutdatedAndNotReadyIsReplaced(@TempDir Path account) throws IOException {
+    /** After so many looks all pods are ready, which ends a job that still waits. It would have had time for two replacements. */
+    private static final int LAST_LOOK = 70;
+
+    private final HttpServer api = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    private final Path account;
+    private final List<String> pods = new CopyOnWriteArrayList<>();
+    private final List<String> deleted = new CopyOnWriteArrayList<>();
+    private final AtomicInteger looks = new AtomicInteger();
+    private volatile String replacement = "";
+
+    StuckPodsTest(@TempDir Path account) throws IOException {
+        this.account = account;
         Files.copy(TrialSecurity.create(account, List.of()).authority(), account.resolve("ca.crt"));
         Files.writeString(account.resolve("token"), "secret");
-        Map<String, String> objects = Map.of(
-                "hawser", SET,
-                "hawser-0", POD.formatted("old", "True"),
-                "hawser-1", POD.formatted("old", "False"),
-                "hawser-2", POD.formatted("new", "False"));
-        List<String> deleted = new CopyOnWriteArrayList<>();
-        var api = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        api.createContext("/", exchange -> {
-            String name = exchange.getRequestURI().getPath().replaceAll(".*/", "");
-            if (exchange.getRequestMethod().equals("DELETE")) {
-                deleted.add(name);
-            }
-            exchange.sendResponseHeaders(objects.containsKey(name) ? 200 : 404, 0);
-            exchange.getResponseBody().write(objects.getOrDefault(name, "{}").getBytes(StandardCharsets.UTF_8));
-            exchange.close();
-        });
+        api.createContext("/", this::answer);
         api.start();
-        try {
-            String address = "http://127.0.0.1:" + api.getAddress().getPort();
-            hawser("replace-stuck-pods", "port", "hawser", "--api", address, "--account", account)
-                    .succeeded();
-        } finally {
-            api.stop(0);
-        }
+    }
 
-        assertThat(deleted).containsExactly("hawser-1");
+    @AfterEach
+    void close() {
+        api.stop(0);
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "the keeper of a pod that is being pulled, old-dead old-running new-waiting, new-running, ''",
+        "the keeper of a pod that is stopping, old-running old-running old-stopping, new-running, ''",
+        "the keeper of a pod that is between two lives, old-running old-running missing, new-running, ''",
+        "a running server beside one that serves, old-running old-ready new-running, new-running, ''",
+        "servers that do not run, old-waiting old-waiting new-running, new-running, 1 0",
+        "one that does not run beside one that serves, old-ready old-waiting new-running missing, new-running, 1",
+        "a cluster that stays down, old-running old-running new-running, new-running, 1 0",
+        "the same beside a dead node, old-dead old-running new-running, new-running, 1",
+        "a cluster that comes back, old-running old-running new-running, new-ready, 1",
+        "a replacement that does not start, old-running old-running new-running, new-waiting, 1"
+    })
+    void aRunningServerIsReplacedOnlyWhileTheClusterIsDownAndNoOtherRestarts(
+            String story, String states, String replacement, String replaced) {
+        pods.addAll(List.of(states.split(" ", -1)));
+        this.replacement = replacement;
+
+        job("replace-stuck-pods", "--look-millis", 1).succeeded();
+
+        assertThat(String.join(" ", deleted)).as(story).isEqualTo(replaced);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "old-running old-ready old-ready, hawser-0",
+        "old-ready missing old-ready, hawser-1",
+        "old-stopping old-ready new-waiting, hawser-0",
+        "old-ready old-ready old-ready, ''",
+        "old-ready old-ready new-waiting, ''",
+        "old-running old-waiting old-running, ''"
+    })
+    void anUpgradeIsRefusedIfItWouldStopAReadyServerWhileAnotherIsDown(String states, String obstacle) {
+        pods.addAll(List.of(states.split(" ", -1)));
+
+        Ran check = job("check-rollout", "--checksum", "next");
+
+        assertThat(obstacle.isEmpty() ? check.succeeded() : check.failed()).contains(obstacle);
+        assertThat(deleted).isEmpty();
+    }
+
+    @Test
+    void anUpgradeThatRestartsNobodyIsNeverRefused() {
+        pods.addAll(List.of("old-dead", "old-ready", "old-ready"));
+
+        job("check-rollout", "--checksum", "present").succeeded();
+    }
+
+    private Ran job(String command, Object... options) {
+        String address = "http://127.0.0.1:" + api.getAddress().getPort();
+        return hawser(Stream.concat(
+                        Stream.of(command, "port", "hawser", "--api", address, "--account", account), Stream.of(options))
+                .toArray());
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        String body;
+        if (path.contains("statefulsets")) {
+            looks.incrementAndGet();
+            body = SET.formatted(pods.size());
+        } else {
+            int number = Integer.parseInt(path.substring(path.lastIndexOf('-') + 1));
+            if (exchange.getRequestMethod().equals("DELETE")) {
+                deleted.add(String.valueOf(number));
+                pods.set(number, replacement);
+            }
+            body = podIn(looks.get() > LAST_LOOK ? "new-ready" : pods.get(number));
+        }
+        // Without this, each answer would wait for a delayed acknowledgement.
+        exchange.getResponseHeaders().add("Connection", "close");
+        exchange.sendResponseHeaders(body.isEmpty() ? 404 : 200, 0);
+        exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+        exchange.close();
+    }
+
+    private static String podIn(String state) {
+        if (state.equals("missing")) {
+            return "";
+        }
+        String word = state.substring(state.indexOf('-') + 1);
+        String deletion = switch (word) {
+            case "stopping" -> "\"deletionTimestamp\": \"2999-01-01T00:00:00Z\",";
+            case "dead" -> "\"deletionTimestamp\": \"2020-01-01T00:00:00Z\",";
+            default -> "";
+        };
+        boolean isReady = word.equals("ready");
+        return POD.formatted(deletion, state.substring(0, 3), isReady ? "True" : "False", !word.equals("waiting"));
     }
 }

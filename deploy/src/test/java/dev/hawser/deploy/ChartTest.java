@@ -3,6 +3,8 @@ package dev.hawser.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Stream;
+import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -38,10 +40,25 @@ class ChartTest {
     Path folder;
 
     private TrialSecurity security;
+    private Path chart;
 
     @BeforeEach
     void makeCertificates() {
         security = TrialSecurity.create(folder.resolve("trial"), List.of("*.hawser-servers.port.svc"));
+    }
+
+    /** Unlike the command, Helm's library leaves hooks out of what it renders, so a copy of the chart has them as plain resources. */
+    @BeforeEach
+    void copyChart() throws IOException {
+        chart = folder.resolve("chart");
+        Path original = Path.of("helm/hawser");
+        try (Stream<Path> files = Files.walk(original)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                Path copy = chart.resolve(original.relativize(file));
+                Files.createDirectories(copy.getParent());
+                Files.writeString(copy, Files.readString(file).replace("helm.sh/hook:", "hook:"));
+            }
+        }
     }
 
     @Test
@@ -72,12 +89,14 @@ class ChartTest {
         Container container = servers.getTemplate().getSpec().getContainers().get(0);
 
         assertThat(servers.getPodManagementPolicy()).isEqualTo("Parallel");
+        assertThat(servers.getUpdateStrategy().getRollingUpdate().getPartition()).isZero();
         assertThat(first(resources, Service.class).getSpec().getPublishNotReadyAddresses())
                 .isTrue();
         assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/serving");
         assertThat(container.getLivenessProbe().getHttpGet().getPath()).isEqualTo("/health");
         var budget = first(resources, PodDisruptionBudget.class).getSpec();
         assertThat(budget.getMaxUnavailable().getIntVal()).isEqualTo(1);
+        assertThat(budget.getUnhealthyPodEvictionPolicy()).isEqualTo("IfHealthyBudget");
         assertThat(servers.getTemplate().getMetadata().getLabels())
                 .containsAllEntriesOf(budget.getSelector().getMatchLabels());
     }
@@ -128,7 +147,7 @@ class ChartTest {
         assertThatThrownBy(() -> render("")).hasMessageContaining("Set either security.tokenKeys");
         assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys'}"))
                 .hasMessageContaining("Set security.tokenAudience");
-        assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys', tokenAudience: port}"))
+        assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys', tokenAudience: port, tokenIssuer: id}"))
                 .hasMessageContaining("Set security.tlsSecret");
 
         assertThat(load(first(render("security: {enabled: false}"), ConfigMap.class))
@@ -137,12 +156,51 @@ class ChartTest {
     }
 
     @Test
+    void theIssuerMustBeNamedOnce() throws IOException {
+        String provider = "security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys', tokenAudience: port%s}";
+
+        for (String values : List.of(
+                provider.formatted(""),
+                provider.formatted(", tokenIssuer: none"),
+                secured().replace("tokenIssuer: none,", ""))) {
+            assertThatThrownBy(() -> render(values)).hasMessageContaining("Set security.tokenIssuer");
+        }
+        assertThatThrownBy(() -> render(secured() + "settings: {security: {token-issuer: id}}"))
+                .hasMessageContaining("Move security.token-issuer");
+        ServerConfig config = load(first(render(provider.formatted(", tokenIssuer: id")), ConfigMap.class));
+        assertThat(Objects.requireNonNull(config.security()).tokenIssuer()).isEqualTo("id");
+    }
+
+    /** This renders as 'helm template' and an installation do. A rollback takes what its revision has rendered. */
+    @Test
+    void everyChangeToThePodsIsCheckedAndGetsARepairJobOfItsOwn() throws IOException {
+        List<Object> resources = render(secured());
+        Job check = job(resources, "hawser-check");
+        String checksum = first(resources, StatefulSet.class).getMetadata().getAnnotations().get("checksum/pods");
+
+        assertThat(check.getMetadata().getAnnotations()).containsEntry("hook", "pre-upgrade,pre-rollback");
+        assertThat(check.getSpec().getTemplate().getSpec().getContainers().get(0).getCommand())
+                .containsExactly("hawser", "check-rollout", "port", "hawser", "--checksum", checksum);
+        assertThat(job(render(secured() + "heapMiB: 4096"), "hawser-repair").getMetadata().getName())
+                .isNotEqualTo(job(resources, "hawser-repair").getMetadata().getName());
+    }
+
+    private static Job job(List<Object> resources, String prefix) {
+        return resources.stream()
+                .filter(Job.class::isInstance)
+                .map(Job.class::cast)
+                .filter(job -> job.getMetadata().getName().startsWith(prefix))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    @Test
     void everyOptionalValueLandsInAFieldThatKubernetesKnows() throws IOException {
         List<Object> resources = render("""
                 servers: 5
                 heapMiB: 16384
                 storage: {className: ssd}
-                security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys', tokenAudience: port}
+                security: {tlsSecret: tls, jwksUrl: 'https://login.example/keys', tokenAudience: port, tokenIssuer: id}
                 nodeSelector: {disk: ssd}
                 tolerations: [{key: dedicated, operator: Exists}]
                 podAnnotations: {team: port}
@@ -160,7 +218,7 @@ class ChartTest {
     }
 
     private String secured() throws IOException {
-        return "security: {tlsSecret: tls, tokenKeys: '" + Files.readString(security.tokenKeys()) + "'}\n";
+        return "security: {tlsSecret: tls, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys()) + "'}\n";
     }
 
     private Map<String, String> podAnnotations(String values) throws IOException {
@@ -172,7 +230,7 @@ class ChartTest {
     }
 
     private List<Object> render(String values) throws IOException {
-        TemplateCommand command = new Helm(Path.of("helm/hawser"))
+        TemplateCommand command = new Helm(chart)
                 .template()
                 .withName("hawser")
                 .withNamespace("port")
@@ -188,6 +246,7 @@ class ChartTest {
                 case "Service" -> Service.class;
                 case "StatefulSet" -> StatefulSet.class;
                 case "PodDisruptionBudget" -> PodDisruptionBudget.class;
+                case "Job" -> Job.class;
                 default -> JsonNode.class;
             };
             resources.add(STRICT_YAML.treeToValue(document, type));

@@ -93,9 +93,9 @@ public final class RevokeCommand extends PrintingCommand {
         if (isTypedName && sessions != null && sessions == 0) {
             err().printf(
                             "The revocation of %s is recorded, but it has ended no session. If that is a surprise, check the name:"
-                                    + " it must be the exact value of a token's %s.%n",
+                                    + " it must be the exact value of one of these claims: %s.%n",
                             describe(revocation),
-                            target.subject == null ? "jti" : String.join(", or ", TokenClaims.NAMES));
+                            target.subject == null ? "jti" : String.join(", ", TokenClaims.NAMES));
             return MATCHED_NO_SESSION;
         }
         out().println("Revoked: " + describe(revocation) + ".");

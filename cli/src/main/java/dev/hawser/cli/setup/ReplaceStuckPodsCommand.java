@@ -2,80 +2,67 @@ package dev.hawser.cli.setup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.cli.common.PrintingCommand;
-import dev.hawser.net.Tls;
-import dev.hawser.server.admin.Json;
+import dev.hawser.cli.setup.ServerPods.Pod;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Map;
+import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
+/**
+ * A rollout waits for each pod to be ready, which none can be while the cluster is down. This replaces the others.
+ *
+ * <p>A pod that is not ready may be a healthy one that lacks a majority, and whose memory holds the restart token of the server that the
+ * rollout has just stopped. Stopping it then would leave both without a vote. So a server that runs is replaced only if all restarts have
+ * long been over and the cluster is still down.
+ */
 @Command(
         name = "replace-stuck-pods",
         hidden = true,
-        header =
-                "Delete a StatefulSet's pods that are both outdated and not ready. The Helm chart runs this after an upgrade.")
+        header = "Replace the outdated pods that a rollout would never reach. The Helm chart runs this.")
 public final class ReplaceStuckPodsCommand extends PrintingCommand {
-    @Parameters(index = "0", paramLabel = "NAMESPACE", description = "The namespace.")
-    private String namespace = "";
+    /** That is a minute, of which a pod's readiness probe waits the first half. */
+    private static final int CALM_LOOKS = 30;
 
-    @Parameters(index = "1", paramLabel = "NAME", description = "The StatefulSet.")
-    private String name = "";
+    @Mixin
+    private final ServerPods servers = new ServerPods();
 
-    @Option(names = "--api", paramLabel = "URL", description = "Kubernetes' API server.")
-    private URI api = URI.create("https://kubernetes.default.svc");
-
-    @Option(names = "--account", paramLabel = "FOLDER", description = "Where the files 'token' and 'ca.crt' are.")
-    private Path account = Path.of("/var/run/secrets/kubernetes.io/serviceaccount");
+    @Option(names = "--look-millis", paramLabel = "N", description = "The time between two looks at the pods.")
+    private int lookMillis = 2_000;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        JsonNode set = ask("GET", "/apis/apps/v1/namespaces/" + namespace + "/statefulsets/" + name, "");
-        if (set.at("/status/observedGeneration").asLong(-1)
-                < set.at("/metadata/generation").asLong()) {
-            throw new IllegalStateException("Kubernetes has yet to take up the StatefulSet " + name + ".");
-        }
-        for (int number = 0; number < set.at("/spec/replicas").asInt(); number++) {
-            String path = "/api/v1/namespaces/" + namespace + "/pods/" + name + "-" + number;
-            JsonNode pod = ask("GET", path, "");
-            JsonNode revision = pod.at("/metadata/labels/controller-revision-hash");
-            if (!revision.isMissingNode() && !revision.equals(set.at("/status/updateRevision")) && !isReady(pod)) {
-                ask("DELETE", path, Json.write(Map.of("preconditions", Map.of("uid", pod.at("/metadata/uid")))));
-                out().println("Replacing " + name + "-" + number + ".");
+        for (int calmLooks = 0; ; Thread.sleep(lookMillis)) {
+            JsonNode set = servers.statefulSet();
+            if (set.at("/status/observedGeneration").asLong(-1)
+                    < set.at("/metadata/generation").asLong()) {
+                continue;
+            }
+            List<Pod> pods = servers.of(set);
+            List<Pod> stuck = pods.stream()
+                    .filter(pod -> pod.isOutdated() && !pod.isEnding() && !pod.isReady())
+                    .toList();
+            for (Pod pod : stuck) {
+                if (!pod.runs()) {
+                    replace(pod, "its server does not run");
+                }
+            }
+            List<Pod> running = stuck.stream().filter(Pod::runs).toList();
+            if (running.isEmpty() || pods.stream().anyMatch(Pod::isReady)) {
+                out().println("The rollout does the rest.");
+                return 0;
+            }
+            calmLooks = pods.stream().anyMatch(Pod::isRestarting) ? 0 : calmLooks + 1;
+            if (calmLooks > CALM_LOOKS) {
+                replace(running.get(0), "the cluster stays down");
+                calmLooks = 0;
             }
         }
-        return 0;
     }
 
-    private static boolean isReady(JsonNode pod) {
-        return pod.at("/status/conditions").findParents("type").stream()
-                .anyMatch(condition -> condition.path("type").asText().equals("Ready")
-                        && condition.path("status").asText().equals("True"));
-    }
-
-    private JsonNode ask(String method, String path, String body) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(api.resolve(path))
-                .method(method, HttpRequest.BodyPublishers.ofString(body))
-                .header(
-                        "Authorization",
-                        "Bearer " + Files.readString(account.resolve("token")).strip())
-                .header("Content-Type", "application/json")
-                .build();
-        HttpResponse<String> reply = HttpClient.newBuilder()
-                .sslContext(Tls.trusting(account.resolve("ca.crt")))
-                .build()
-                .send(request, HttpResponse.BodyHandlers.ofString());
-        if (reply.statusCode() >= HttpURLConnection.HTTP_MULT_CHOICE
-                && reply.statusCode() != HttpURLConnection.HTTP_NOT_FOUND) {
-            throw new IllegalStateException("Kubernetes refuses " + method + " " + path + ": " + reply.body());
-        }
-        return Json.read(reply.body(), JsonNode.class);
+    private void replace(Pod pod, String reason) throws IOException, InterruptedException {
+        servers.delete(pod);
+        out().println("Replacing " + pod.name() + ", as " + reason + ".");
     }
 }

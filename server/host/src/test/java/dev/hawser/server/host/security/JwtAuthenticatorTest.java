@@ -3,6 +3,9 @@ package dev.hawser.server.host.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.gateway.access.Credential;
+import java.time.temporal.ChronoUnit;
+import java.util.stream.Stream;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -384,12 +387,12 @@ class JwtAuthenticatorTest {
             assertThat(check(good)).isInstanceOf(Identity.class);
 
             provider.fallSilent();
-            begin(unknown);
-            Thread.sleep(1_100);
-            begin(unknown);
+            List<CompletableFuture<Object>> waiting =
+                    Stream.generate(() -> begin(unknown)).limit(8).toList();
 
-            // Neither fetch has been given up by then.
-            assertThat(begin(good)).succeedsWithin(Duration.ofMillis(800)).isInstanceOf(Identity.class);
+            assertThat(check(good)).isInstanceOf(Identity.class);
+            // If the two threads waited for fetches, all but one of those would have had to end first.
+            assertThat(waiting).filteredOn(answer -> !answer.isDone()).hasSizeGreaterThan(1);
         }
     }
 
@@ -406,13 +409,14 @@ class JwtAuthenticatorTest {
 
     @Test
     void aTokenExpiresByTheTimeOfDayAfterItsCheckToo() throws Exception {
-        Date expiry = inSeconds(3);
-        Identity crane = (Identity) check(sign(claims().expirationTime(expiry), key));
-        assertThat(crane.credential().withdrawal(Revocations.NONE)).isNull();
+        Instant expiry = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
+        var crane = (CheckedToken) ((Identity) check(sign(claims().expirationTime(Date.from(expiry)), key))).credential();
+        var later = new CheckedToken(
+                crane.names(), crane.id(), crane.fingerprint(), crane.issuedAt(), expiry.minusSeconds(600), crane.keyWithdrawal());
 
-        Thread.sleep(3_000);
-
-        assertThat(crane.credential().withdrawal(Revocations.NONE)).isNotNull();
+        assertThat(crane.expiry()).isEqualTo(expiry);
+        assertThat(crane.withdrawal(Revocations.NONE)).isNull();
+        assertThat(later.withdrawal(Revocations.NONE)).isEqualTo(Credential.EXPIRED);
     }
 
     @Test
