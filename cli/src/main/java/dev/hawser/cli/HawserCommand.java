@@ -1,6 +1,5 @@
 package dev.hawser.cli;
 
-import dev.hawser.cli.setup.CheckRolloutCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -24,6 +23,7 @@ import dev.hawser.cli.data.HistoryCommand;
 import dev.hawser.cli.data.ResolveCommand;
 import dev.hawser.cli.data.WatchCommand;
 import dev.hawser.cli.recover.RecoverCommand;
+import dev.hawser.cli.setup.CheckRolloutCommand;
 import dev.hawser.cli.setup.ClusterCommand;
 import dev.hawser.cli.setup.InitCommand;
 import dev.hawser.cli.setup.ReplaceStuckPodsCommand;

@@ -108,7 +108,8 @@ class StuckPodsTest {
     private Ran job(String command, Object... options) {
         String address = "http://127.0.0.1:" + api.getAddress().getPort();
         return hawser(Stream.concat(
-                        Stream.of(command, "port", "hawser", "--api", address, "--account", account), Stream.of(options))
+                        Stream.of(command, "port", "hawser", "--api", address, "--account", account),
+                        Stream.of(options))
                 .toArray());
     }
 

@@ -3,8 +3,6 @@ package dev.hawser.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.stream.Stream;
-import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -19,6 +17,7 @@ import io.fabric8.kubernetes.api.model.Container;
 import io.fabric8.kubernetes.api.model.EnvVar;
 import io.fabric8.kubernetes.api.model.Service;
 import io.fabric8.kubernetes.api.model.apps.StatefulSet;
+import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import io.fabric8.kubernetes.api.model.policy.v1.PodDisruptionBudget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -89,7 +89,8 @@ class ChartTest {
         Container container = servers.getTemplate().getSpec().getContainers().get(0);
 
         assertThat(servers.getPodManagementPolicy()).isEqualTo("Parallel");
-        assertThat(servers.getUpdateStrategy().getRollingUpdate().getPartition()).isZero();
+        assertThat(servers.getUpdateStrategy().getRollingUpdate().getPartition())
+                .isZero();
         assertThat(first(resources, Service.class).getSpec().getPublishNotReadyAddresses())
                 .isTrue();
         assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/serving");
@@ -147,7 +148,8 @@ class ChartTest {
         assertThatThrownBy(() -> render("")).hasMessageContaining("Set either security.tokenKeys");
         assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys'}"))
                 .hasMessageContaining("Set security.tokenAudience");
-        assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys', tokenAudience: port, tokenIssuer: id}"))
+        assertThatThrownBy(() -> render(
+                        "security: {jwksUrl: 'https://login.example/keys', tokenAudience: port, tokenIssuer: id}"))
                 .hasMessageContaining("Set security.tlsSecret");
 
         assertThat(load(first(render("security: {enabled: false}"), ConfigMap.class))
@@ -176,12 +178,22 @@ class ChartTest {
     void everyChangeToThePodsIsCheckedAndGetsARepairJobOfItsOwn() throws IOException {
         List<Object> resources = render(secured());
         Job check = job(resources, "hawser-check");
-        String checksum = first(resources, StatefulSet.class).getMetadata().getAnnotations().get("checksum/pods");
+        String checksum = first(resources, StatefulSet.class)
+                .getMetadata()
+                .getAnnotations()
+                .get("checksum/pods");
 
         assertThat(check.getMetadata().getAnnotations()).containsEntry("hook", "pre-upgrade,pre-rollback");
-        assertThat(check.getSpec().getTemplate().getSpec().getContainers().get(0).getCommand())
+        assertThat(check.getSpec()
+                        .getTemplate()
+                        .getSpec()
+                        .getContainers()
+                        .get(0)
+                        .getCommand())
                 .containsExactly("hawser", "check-rollout", "port", "hawser", "--checksum", checksum);
-        assertThat(job(render(secured() + "heapMiB: 4096"), "hawser-repair").getMetadata().getName())
+        assertThat(job(render(secured() + "heapMiB: 4096"), "hawser-repair")
+                        .getMetadata()
+                        .getName())
                 .isNotEqualTo(job(resources, "hawser-repair").getMetadata().getName());
     }
 
@@ -218,7 +230,8 @@ class ChartTest {
     }
 
     private String secured() throws IOException {
-        return "security: {tlsSecret: tls, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys()) + "'}\n";
+        return "security: {tlsSecret: tls, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys())
+                + "'}\n";
     }
 
     private Map<String, String> podAnnotations(String values) throws IOException {

@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "check-rollout",
         hidden = true,
-        header = "Fail if a rollout would stop a server that serves while another is down. The Helm chart runs this before an upgrade.")
+        header =
+                "Fail if a rollout would stop a server that serves while another is down. The Helm chart runs this before an upgrade.")
 public final class CheckRolloutCommand extends PrintingCommand {
     @Mixin
     private final ServerPods servers = new ServerPods();

@@ -47,8 +47,9 @@ final class ServerPods {
         boolean isReady() {
             return !isEnding()
                     && object.at("/status/conditions").findParents("type").stream()
-                            .anyMatch(condition -> condition.path("type").asText().equals("Ready")
-                                    && condition.path("status").asText().equals("True"));
+                            .anyMatch(
+                                    condition -> condition.path("type").asText().equals("Ready")
+                                            && condition.path("status").asText().equals("True"));
         }
 
         /** Tells whether its server has passed the startup probe, and has not exited since. */
@@ -65,7 +66,8 @@ final class ServerPods {
         /** Tells whether its server has been stopped for a restart, or may have been, and is not back yet. */
         boolean isRestarting() {
             if (isEnding()) {
-                Instant endOfGrace = Instant.parse(object.at("/metadata/deletionTimestamp").asText());
+                Instant endOfGrace =
+                        Instant.parse(object.at("/metadata/deletionTimestamp").asText());
                 return Instant.now().isBefore(endOfGrace.plus(OVERDUE));
             }
             return !runs();

@@ -3,9 +3,6 @@ package dev.hawser.server.host.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.server.gateway.access.Credential;
-import java.time.temporal.ChronoUnit;
-import java.util.stream.Stream;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -30,6 +27,7 @@ import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -43,6 +41,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Date;
 import java.util.HexFormat;
@@ -50,6 +49,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -410,9 +410,15 @@ class JwtAuthenticatorTest {
     @Test
     void aTokenExpiresByTheTimeOfDayAfterItsCheckToo() throws Exception {
         Instant expiry = Instant.now().plusSeconds(600).truncatedTo(ChronoUnit.SECONDS);
-        var crane = (CheckedToken) ((Identity) check(sign(claims().expirationTime(Date.from(expiry)), key))).credential();
+        var crane =
+                (CheckedToken) ((Identity) check(sign(claims().expirationTime(Date.from(expiry)), key))).credential();
         var later = new CheckedToken(
-                crane.names(), crane.id(), crane.fingerprint(), crane.issuedAt(), expiry.minusSeconds(600), crane.keyWithdrawal());
+                crane.names(),
+                crane.id(),
+                crane.fingerprint(),
+                crane.issuedAt(),
+                expiry.minusSeconds(600),
+                crane.keyWithdrawal());
 
         assertThat(crane.expiry()).isEqualTo(expiry);
         assertThat(crane.withdrawal(Revocations.NONE)).isNull();
