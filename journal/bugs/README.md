@@ -439,6 +439,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
 | [A process waits for minutes beside a store that it can reach](slow-search-for-a-reachable-server.md) | K9 P9 | hang | fixed |
+| [With one node down, `helm upgrade` stops the last server, and the cluster stays down](the-charts-repair-job-stops-the-last-server.md) | issue 61 | hang | fixed |
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
