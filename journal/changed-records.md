@@ -33,4 +33,6 @@ A Kotlin default is what its author has asked a missing property to be.
 
 A rejection makes the key count as read, so a stale copy refuses nothing. The verdict waits for the end of the body, since `from` and `to` may be moved by two updates. An object that was unreadable before may be repaired in steps.
 
+The first version also read the key if the copy lacked the object. `OtherFormsTest` then failed, since a guard must be judged while the view stands still. So an object that is newer than the copy is not tried.
+
 What remains is a true limit of blind writes. Two updates that each take 5 from 8 are valid on both copies, and only the leader sees both. It could refuse the second only if it knew the rule, and a guard is the way to tell it.

@@ -18,8 +18,7 @@ record UpdateTrial(ShareWriter share, Key key, RecordCodec record, Function<byte
             return;
         }
         byte[] object = share.look(key, any -> true);
-        // An object that an open share lacks may be newer than the snapshot.
-        if (object == null ? !share.isRemote() : rejectionOf(update.apply(object)) != null && isReadable(object)) {
+        if (object != null && rejectionOf(update.apply(object)) != null && isReadable(object)) {
             share.dependOn(key);
         }
     }

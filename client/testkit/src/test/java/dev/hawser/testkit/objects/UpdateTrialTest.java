@@ -50,14 +50,6 @@ class UpdateTrialTest extends TwoProcesses {
     }
 
     @Test
-    void alsoIfTheObjectIsNewerThanTheSnapshot() {
-        assertThatThrownBy(() -> race(
-                        tx -> windows(yard).update(tx, "b", Update.set("from", 3)),
-                        tx -> windows(yard).put(tx, "b", new Window(1, 2))))
-                .isInstanceOf(MappingException.class);
-    }
-
-    @Test
     void whatItTakesStaysBlind() throws Exception {
         assertNoConflict(
                 tx -> windows(yard).update(tx, "a", Update.add("to", 1)),
