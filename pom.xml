@@ -17,6 +17,7 @@
   </licenses>
 
   <modules>
+    <module>core/codegen</module>
     <module>core/kernel</module>
     <module>core/net</module>
     <module>client/java</module>
@@ -68,6 +69,12 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>dev.hawser</groupId>
+        <artifactId>hawser-codegen</artifactId>
+        <version>${project.version}</version>
+        <scope>provided</scope>
+      </dependency>
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-kernel</artifactId>

@@ -11,4 +11,31 @@
 
   <artifactId>hawser-kernel</artifactId>
   <description>What clients and servers share: keys, objects, writes and the wire format</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-codegen</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- Generates the codecs, also in the profile "quick". -->
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <proc combine.self="override"/>
+          <annotationProcessors>dev.hawser.codegen.CodecProcessor</annotationProcessors>
+          <annotationProcessorPaths combine.children="append">
+            <path>
+              <groupId>dev.hawser</groupId>
+              <artifactId>hawser-codegen</artifactId>
+              <version>${project.version}</version>
+            </path>
+          </annotationProcessorPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-codegen</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-kernel</artifactId>
     </dependency>
     <dependency>
@@ -22,4 +26,24 @@
       <artifactId>hawser-replication</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <!-- Generates the codecs, also in the profile "quick". -->
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <proc combine.self="override"/>
+          <annotationProcessors>dev.hawser.codegen.CodecProcessor</annotationProcessors>
+          <annotationProcessorPaths combine.children="append">
+            <path>
+              <groupId>dev.hawser</groupId>
+              <artifactId>hawser-codegen</artifactId>
+              <version>${project.version}</version>
+            </path>
+          </annotationProcessorPaths>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

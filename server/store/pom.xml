@@ -15,6 +15,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.hawser</groupId>
+      <artifactId>hawser-codegen</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
       <artifactId>hawser-cluster</artifactId>
     </dependency>
     <dependency>
@@ -26,6 +30,21 @@
 
   <build>
     <plugins>
+      <plugin>
+        <!-- Generates the codecs, also in the profile "quick". -->
+        <artifactId>maven-compiler-plugin</artifactId>
+        <configuration>
+          <proc combine.self="override"/>
+          <annotationProcessors>dev.hawser.codegen.CodecProcessor</annotationProcessors>
+          <annotationProcessorPaths combine.children="append">
+            <path>
+              <groupId>dev.hawser</groupId>
+              <artifactId>hawser-codegen</artifactId>
+              <version>${project.version}</version>
+            </path>
+          </annotationProcessorPaths>
+        </configuration>
+      </plugin>
       <plugin>
         <!-- The gateway's tests run against a scripted group of this module's. -->
         <artifactId>maven-jar-plugin</artifactId>

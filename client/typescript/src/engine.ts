@@ -154,6 +154,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'packetPart':
       case 'askReceipt':
       case 'turnIsNext':
+      case 'forms':
+      case 'formUse':
         return;
       default:
         return this.requests.onReply(message);

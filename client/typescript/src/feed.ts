@@ -2,7 +2,8 @@ import type { Requests } from './connection/requests.js';
 import { NotRetainedError } from './errors.js';
 import { type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
 import { Snapshot } from './view/snapshot.js';
-import { type ConsumerEntry, covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
+import { covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
+import type { ConsumerEntry } from './wire/messages.js';
 import { hex } from './wire/id.js';
 import type { Incoming } from './wire/to-process.js';
 
@@ -151,8 +152,9 @@ export class Feed implements AsyncIterable<FeedBatch> {
   async #name(after: HistoryPosition): Promise<string> {
     const { pattern } = this.#consumer;
     const reply = await this.#requests.ask({ kind: 'readFeed', pattern, after, maxBytes: 0 }, this.#deadlineMs);
-    const isNamed = reply.kind === 'feedPage' && reply.through.commit.startsWith(after.commit.slice(0, TIME_DIGITS));
-    const named = isNamed ? reply.through : after;
+    const isNamed =
+      reply.kind === 'feedPage' && reply.page.through.commit.startsWith(after.commit.slice(0, TIME_DIGITS));
+    const named = isNamed ? reply.page.through : after;
     if (this.#received === after) [this.#received, this.#delivered] = [named, named.commit];
     return `${this.#cluster}-${named.commit}`;
   }
@@ -189,7 +191,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
     throw new NotRetainedError(name, `${this.#cluster}-${endOfTime(reply.wholeAfter)}`);
   }
 
-  #take({ through, names, records }: Incoming<'feedPage'>): FeedCommit[] {
+  #take({ page: { through, names, records } }: Incoming<'feedPage'>): FeedCommit[] {
     const commits = this.#unfinished ? [this.#unfinished] : [];
     for (const { record, commit } of readRecords(records)) {
       if (commits.at(-1)?.place !== commit) commits.push(new RecordedCommit(this.#cluster, commit));

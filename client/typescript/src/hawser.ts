@@ -226,7 +226,7 @@ export class Hawser extends Handle {
       );
     }
     try {
-      await requests.ask({ kind: 'delete', share }, this.#deadlineMs);
+      await requests.ask({ kind: 'delete', share, absentName: '' }, this.#deadlineMs);
     } catch (failure) {
       if (!(failure instanceof RefusedError && failure.reason === 'unavailable')) throw failure;
       this.#unfinishedDeletions.set(name, share);
@@ -517,15 +517,15 @@ export class Hawser extends Handle {
 
   /** Runs an operator's command, such as `status`, and returns its JSON. It takes the admin right. */
   async admin<T = unknown>(command: string, parameters: object = {}): Promise<T> {
-    const question = { kind: 'admin', command, json: JSON.stringify(parameters) } as const;
-    return JSON.parse((await this.#engine.requests.ask(question, this.#deadlineMs)).json);
+    const question = { kind: 'admin', command, arguments: JSON.stringify(parameters) } as const;
+    return JSON.parse((await this.#engine.requests.ask(question, this.#deadlineMs)).result);
   }
 
   /** Ends the connection. Transactions that were sent and not yet answered end as unknown. */
   close(): void {
     const { connection, ids, leases } = this.#engine;
     const last = ids.lastAcknowledgement();
-    if (last) connection.sendAtOnce({ kind: 'acknowledge', ...last });
+    if (last) connection.sendAtOnce({ kind: 'acknowledge', id: last.id, acknowledgement: last });
     connection.close('The connection has been closed.', leases.closeAll());
   }
 

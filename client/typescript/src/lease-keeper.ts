@@ -95,7 +95,7 @@ export class LeaseKeeper {
       { kind: 'fetch', share, generation, time: 0, latest: true, selection: allOf(lease.note) },
       (reply) => {
         this.#beingChecked.delete(lease);
-        if (!(reply instanceof Error) && hasNoteOf(lease, reply.objects)) this.#end(lease);
+        if (!(reply instanceof Error) && hasNoteOf(lease, reply.extract.objects)) this.#end(lease);
       },
     );
   }

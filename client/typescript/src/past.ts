@@ -17,7 +17,8 @@ import { applyChange, readChange } from './kernel/writes.js';
 import { ShareCopy } from './view/share-copy.js';
 import { ShareIdentity } from './view/share-identity.js';
 import { Snapshot } from './view/snapshot.js';
-import { covers, endOfTime, type HistoryPosition, LAST_PART, type ListedShare, timeOf } from './wire/history.js';
+import { covers, endOfTime, type HistoryPosition, LAST_PART, timeOf } from './wire/history.js';
+import type { ListedShare } from './wire/messages.js';
 import type { Incoming } from './wire/to-process.js';
 
 const PAGE_BYTES = 1 << 20;
@@ -139,7 +140,7 @@ export class Past {
 
     const present = (await this.#present()).latest;
     for (let position = after(time); !covers(position.commit, present);) {
-      const page = await this.#page(position);
+      const { page } = await this.#page(position);
       for (const { record } of readRecords(page.records)) {
         readStamp(record);
         for (const { id, change, before, deletesShare } of readChanges(record)) {
@@ -172,7 +173,7 @@ export class Past {
     let isAmbiguous = false;
     let previous = '';
     for (let position = after(laterAfter); !covers(position.commit, end);) {
-      const page = await this.#page(position);
+      const { page } = await this.#page(position);
       for (const { record, commit } of readRecords(page.records)) {
         // Each group stamps its own part of a commit, and the first part's stamp is the commit's.
         if (commit === previous || timeOf(commit) > end) continue;
@@ -201,7 +202,7 @@ export class Past {
     let tree: Tree;
     for (let from = ''; from < END_OF_KEYS;) {
       const selection = { from, to: END_OF_KEYS, limit: Infinity, backwards: false };
-      const piece = await this.requests.ask(
+      const { extract: piece } = await this.requests.ask(
         { kind: 'fetch', share: name, generation, time, latest: false, selection },
         this.deadlineMs,
       );

@@ -59,7 +59,7 @@ test('a repeated deletion leaves a new share of that name alone', async () => {
   const repeat = hawser.delete('call').catch(String);
   await gateway.located(4, 9);
 
-  expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9 })).toBe(false);
+  expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9, absentName: '' })).toBe(false);
   expect(await repeat).toContain('new share');
 
   const third = hawser.delete('call').catch(String);
@@ -106,7 +106,7 @@ test('a deletion with an id strikes only that share', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const [late, meant] = [hawser.delete('call', 8), hawser.delete('call', 9)];
   await gateway.located(2, 9);
-  expect(hasSent(gateway, { kind: 'delete', request: 4, share: 9 })).toBe(false);
+  expect(hasSent(gateway, { kind: 'delete', request: 4, share: 9, absentName: '' })).toBe(false);
   expect(await late).toBe(false);
 
   await gateway.located(3, 9);

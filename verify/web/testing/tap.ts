@@ -62,7 +62,8 @@ export class Tap {
     for (const message of messages) if (message.kind === 'opened') this.#lastOpened = message.shares;
     if (!this.#dropsFrames || messages.every(({ kind }) => !FRAME_KINDS.includes(kind))) return this.#say(packet);
     for (const message of messages)
-      if (message.kind === 'committed') this.#say(wire.committed(message, message.time).finish());
+      if (message.kind === 'committed')
+        this.#say(wire.committed({ id: message.id, number: message.attempt }, message.time).finish());
   }
 
   #say(packet: Uint8Array): void {

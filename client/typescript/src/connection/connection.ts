@@ -485,7 +485,7 @@ export class Connection {
       this.clusterTime = { time: message.time, askedAt: this.#helloSentAt };
       this.#onGateways(message.gateways);
     } else if (message.kind === 'gateways') {
-      this.#onGateways(message.gateways);
+      this.#onGateways(message.addresses);
     } else if (message.kind === 'outOfTouch') {
       this.#chooser.onOutOfTouch(message.gateways);
       this.#farSide.setGateways(this.#addresses.known(message.gateways));

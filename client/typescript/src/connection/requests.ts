@@ -22,6 +22,10 @@ interface Replies {
   removeConsumer: Incoming<'consumers'>;
   askPresent: Incoming<'present'>;
   findTime: Incoming<'timeFound'> | Incoming<'notRetained'>;
+  findEnd: Incoming<'timeFound'>;
+  restoreConsumer: Incoming<'consumers'>;
+  listClosed: Incoming<'closedShares'>;
+  endFilling: Incoming<'done'>;
   keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;

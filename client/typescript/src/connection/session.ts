@@ -172,9 +172,9 @@ export class Session {
   #whole(message: ToProcess): ToProcess {
     if (message.kind === 'fragment') (this.#fragments ??= new Writer()).raw(message.data);
     if (message.kind !== 'framePart' || !this.#fragments) return message;
-    const data = this.#fragments.raw(message.data).finish();
+    const data = this.#fragments.raw(message.section.data).finish();
     this.#fragments = undefined;
-    return { ...message, data };
+    return { ...message, section: { ...message.section, data } };
   }
 
   #break(why: string): void {

@@ -217,7 +217,7 @@ export class Extracts {
   }
 
   #takeAll(needs: readonly Need[], answers: (Incoming<'fetched'> | Error)[]): boolean {
-    const ends = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer.through]));
+    const ends = answers.flatMap((answer) => (answer instanceof Error ? [] : [answer.extract.through]));
     if (this.latest && this.#answered.length === 0 && ends.length > 0) this.time = Math.min(...ends);
     this.#newest = Math.max(this.#newest, ...ends);
     return answers.map((answer, i) => this.#take(needs[i]!, answer)).every(Boolean);
@@ -232,7 +232,7 @@ export class Extracts {
     const keeps = this.#isWhollyRenewed;
     this.#isWhollyRenewed = !keeps;
     const former = this.#answered.splice(0);
-    this.time = keeps ? former.reduce((newest, [, { since }]) => Math.max(newest, since), 0) : this.#newest;
+    this.time = keeps ? former.reduce((newest, [, { extract }]) => Math.max(newest, extract.since), 0) : this.#newest;
     if (!keeps) {
       const lateMicros = this.#renewedFor && this.#byShare.size > 1 ? Math.max(0, this.time - this.#renewedFor) : 0;
       this.time += Math.min(Math.floor(1.5 * lateMicros), MOST_NOTICE_MICROS);
@@ -246,7 +246,7 @@ export class Extracts {
     return this.#takeAll(needs, await Promise.all(answers));
   }
 
-  #holds({ since, through }: Incoming<'fetched'>): boolean {
+  #holds({ extract: { since, through } }: Incoming<'fetched'>): boolean {
     return since <= this.time && this.time <= through;
   }
 
@@ -267,7 +267,7 @@ export class Extracts {
     fetched.place = answer;
     if (need.selection === NOTHING) return true;
     const holds = this.#holds(answer);
-    if (holds) fetched.copy.add(answer.range, answer.objects, answer.sample);
+    if (holds) fetched.copy.add(answer.extract.range, answer.extract.objects, answer.extract.sample);
     else fetched.setback = answer;
     return holds;
   }

@@ -84,7 +84,7 @@ export class Glimpses {
 
 async function lookAt(fetcher: Fetcher, need: Need, time: number, latest: boolean, untilMs: number): ReturnType<Look> {
   try {
-    const { objects, range } = await fetcher.fetch(need, time, latest, untilMs - performance.now());
+    const { objects, range } = (await fetcher.fetch(need, time, latest, untilMs - performance.now())).extract;
     return { entries: new Reader(objects).all(readChange).filter((change) => change.kind === 'put'), end: range.to };
   } catch (failure) {
     if (isOutage(failure)) throw failure;

@@ -37,7 +37,7 @@ export class RemoteWriter extends ShareWriter {
     if (setback instanceof Error) throw setback;
     if (setback) {
       // It counts as read, so that a turn will claim it.
-      const { range } = setback;
+      const { range } = setback.extract;
       super.dependOn(range.to === successor(range.from) ? range.from : range);
       this.lostOn = range.from;
     } else {

@@ -236,7 +236,7 @@ export class Shortcut {
     if ((!this.isReady && this.carried.size > 0) || this.#holdsTooMuch) this.around.onFailed(this);
   }
 
-  #collect({ share, content, data }: Incoming<'framePart'>): void {
+  #collect({ section: { share, kind: content, data } }: Incoming<'framePart'>): void {
     // A catch-up means that the gateway's entries do not reach back to the process's view.
     if (content !== 'entries') return this.around.onFailed(this);
     this.#frame.set(share, (this.#frame.get(share) ?? new Writer()).raw(data));

@@ -41,7 +41,7 @@ export class Delivery {
     const groups = attempt.parts.map(
       ({ share }) => remote.find((place) => place.share === share)?.movedTo ?? calls.movedTo.get(share) ?? 0,
     );
-    this.message = encode({ kind: 'submit', attempt, groups, label });
+    this.message = encode({ kind: 'submit', attempt, groups: label || groups.some(Boolean) ? groups : [], label });
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }
 
@@ -98,7 +98,12 @@ export class Delivery {
     if (!isDue || this.answer || !this.calls.connection.isUp) return;
     this.#hasToldTimeLeft = true;
     const { id, number } = this.attempt;
-    this.calls.connection.send({ kind: 'timeLeft', id, number, micros: Math.max(0, Math.floor(leftMs * 1000)) });
+    this.calls.connection.send({
+      kind: 'timeLeft',
+      id,
+      attempt: number,
+      micros: Math.max(0, Math.floor(leftMs * 1000)),
+    });
   }
 
   onTick(): void {
@@ -106,7 +111,7 @@ export class Delivery {
   }
 
   onAnswer(answer: Answer): void {
-    if (this.answer || !this.attempts.onAnswer(answer.kind, answer.number)) return;
+    if (this.answer || !this.attempts.onAnswer(answer.kind, answer.attempt)) return;
     this.calls.shortcuts.stopCarrying(answer.id);
     if (this.attempts.isOutcomeUnknown) this.#isDueAgain = true;
     else this.answer = answer;
@@ -116,13 +121,13 @@ export class Delivery {
   onResolved({ resolution, time, attempt, returned }: Incoming<'resolved'>): void {
     const { id, number, rank } = this.attempt;
     if (resolution === 'expired') return;
-    if (attempt === number) return this.onAnswer({ kind: 'committed', id, number, time, returned });
+    if (attempt === number) return this.onAnswer({ kind: 'committed', id, attempt, time, returned });
     const reason = resolution === 'committed' ? 'idUnusable' : 'shareDeleted';
-    this.onAnswer({ kind: 'denied', id, number, rank, denial: { reason, share: 0, key: '' } });
+    this.onAnswer({ kind: 'denied', id, attempt: number, rank, denial: { reason, share: 0, key: '' } });
   }
 
   /** A shortcut's reason for a refusal need not hold at the main gateway. */
-  onRefusedByShortcut({ number }: Incoming<'refused'>): void {
+  onRefusedByShortcut({ attempt: number }: Incoming<'refused'>): void {
     if (!this.answer && this.attempts.onAnswer('refused', number)) this.resend();
   }
 

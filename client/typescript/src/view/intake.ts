@@ -87,13 +87,14 @@ export class Intake {
   }
 
   onMainPart(part: Incoming<'framePart'>): void {
+    const { share, kind, data } = part.section;
     this.#isInMainFrame = true;
-    if (part.content !== 'entries' && (this.#isAhead || this.received < this.#mainOnlyUntilView)) {
+    if (kind !== 'entries' && (this.#isAhead || this.received < this.#mainOnlyUntilView)) {
       // A slow link gets one catch-up after another, and each would else cost it a new session.
       this.#mainOnlyUntilView = this.received + MAIN_ONLY_MICROS;
     }
     if (!this.#isAhead) this.views.onFramePart(part);
-    else if (part.content === 'entries') this.#stage(part.share, between(part.data, this.received, Infinity));
+    else if (kind === 'entries') this.#stage(share, between(data, this.received, Infinity));
     // A catch-up has no times to trim by. It is rare, and a new session starts from the right view.
     else this.connection.reconnect("its frames have fallen far behind a shortcut's");
   }
@@ -160,7 +161,7 @@ export class Intake {
   }
 
   #stage(share: number, data: Uint8Array): void {
-    if (data.length > 0) this.views.onFramePart({ kind: 'framePart', share, content: 'entries', data });
+    if (data.length > 0) this.views.onFramePart({ kind: 'framePart', section: { share, kind: 'entries', data } });
   }
 }
 

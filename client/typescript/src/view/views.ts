@@ -171,7 +171,7 @@ export class Views {
     this.#stagedCatchUp = false;
   }
 
-  onFramePart({ share, content, data }: Incoming<'framePart'>): void {
+  onFramePart({ section: { share, kind: content, data } }: Incoming<'framePart'>): void {
     const held = this.#staged.get(share) ?? this.#received.get(share);
     if (!held) return;
     this.#stagedCatchUp ||= content !== 'entries';

@@ -10,21 +10,6 @@ export interface HistoryPosition {
   readonly part: number;
 }
 
-export interface ListedShare {
-  readonly id: number;
-  readonly name: string;
-  readonly generation: number;
-}
-
-export interface ConsumerEntry {
-  readonly name: string;
-  readonly serial: number;
-  readonly pattern: string;
-  readonly owner: bigint;
-  readonly identity: string;
-  readonly position: HistoryPosition;
-}
-
 /** It lies after all the records of a commit. */
 export const LAST_PART = 2 ** 52 - 1;
 
@@ -59,18 +44,3 @@ export const writePosition = (out: Writer, { commit, part }: HistoryPosition): W
     .i64(field(commit, 2))
     .bigVarint(field(commit, 1))
     .varint(part);
-
-export const readListedShare = (input: Reader): ListedShare => ({
-  id: input.varint(),
-  name: input.string(),
-  generation: input.varint(),
-});
-
-export const readConsumer = (input: Reader): ConsumerEntry => ({
-  name: input.string(),
-  serial: input.varint(),
-  pattern: input.string(),
-  owner: input.bigVarint(),
-  identity: input.string(),
-  position: readPosition(input),
-});

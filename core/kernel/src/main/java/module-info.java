@@ -1,5 +1,6 @@
 /** What clients and servers have in common. It is no API: applications use {@code dev.hawser}. */
 module dev.hawser.kernel {
+    requires static dev.hawser.codegen;
     requires transitive org.jspecify;
 
     exports dev.hawser.kernel.bytes;

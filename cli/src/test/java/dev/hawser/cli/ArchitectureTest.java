@@ -189,7 +189,9 @@ class ArchitectureTest {
                                         .matches()
                                 && !access.getTargetOwner()
                                         .getName()
-                                        .startsWith(access.getOriginOwner().getName())))
+                                        .startsWith(access.getOriginOwner()
+                                                .getName()
+                                                .replaceFirst("Codec$", ""))))
                 .check(HAWSER);
     }
 

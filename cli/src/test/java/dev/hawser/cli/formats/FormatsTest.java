@@ -2,7 +2,9 @@ package dev.hawser.cli.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -13,8 +15,15 @@ import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
@@ -22,13 +31,19 @@ import dev.hawser.server.store.safety.Decider;
 import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Fails when a format changes and its version does not. Two releases would then take each other's bytes for their own,
@@ -64,6 +79,45 @@ class FormatsTest {
     void inADataFolder() throws Exception {
         var fingerprint = replicated().specimensOf("replication.wal.LogRecord").bytes(List.of(flush()));
         assertUnchanged("folder", Versions.CLUSTER.newest(), fingerprint);
+    }
+
+    /** The fingerprints hold only the writers. Random values often break some rule, or are normalized, so one of each kind must do. */
+    @ParameterizedTest
+    @ValueSource(
+            classes = {
+                ToGateway.class,
+                ToProcess.class,
+                ToGroup.class,
+                ToHistory.class,
+                ToHub.class,
+                ToLane.class,
+                ToServer.class,
+                Command.class,
+                dev.hawser.server.directory.Command.class
+            })
+    void everyKindIsReadBackAsItWasWritten(Class<?> family) throws Exception {
+        Method read = family.getMethod("read", ByteReader.class);
+        Method write = family.getMethod("write", ByteWriter.class);
+        Set<Class<?>> all = new HashSet<>();
+        Set<Class<?>> readBack = new HashSet<>();
+        for (Object specimen : Specimens.of(family)) {
+            all.add(specimen.getClass());
+            var written = new ByteWriter();
+            write.invoke(specimen, written);
+            var in = new ByteReader(written.toArray());
+            try {
+                var again = new ByteWriter();
+                write.invoke(read.invoke(null, in), again);
+                if (!in.hasMore() && Arrays.equals(again.toArray(), written.toArray())) {
+                    readBack.add(specimen.getClass());
+                }
+            } catch (InvocationTargetException refused) {
+
+                assertThat(refused).hasCauseInstanceOf(MalformedException.class);
+            }
+        }
+
+        assertThat(readBack).isEqualTo(all);
     }
 
     @Test

@@ -452,7 +452,7 @@ class ContentionTest extends ClientStory {
         deny(submitted(), Denial.Reason.CONFLICT, 7);
         assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
 
-        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000));
+        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.turn(), 7, 1_000_000));
         commit(submitted(), 200);
 
         assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
@@ -469,7 +469,7 @@ class ContentionTest extends ClientStory {
 
         deny(submitted(), Denial.Reason.CONFLICT, 7);
 
-        assertThat(asked().request()).isGreaterThan(ask.request());
+        assertThat(asked().turn()).isGreaterThan(ask.turn());
     }
 
     private void loseOften() {
@@ -489,6 +489,6 @@ class ContentionTest extends ClientStory {
     }
 
     private static ToProcess grantOf(ToGateway.AskTurn ask) {
-        return new ToProcess.TurnGranted(ask.id(), ask.request(), ask.rank(), 1_000_000);
+        return new ToProcess.TurnGranted(ask.id(), ask.turn(), ask.rank(), 1_000_000);
     }
 }

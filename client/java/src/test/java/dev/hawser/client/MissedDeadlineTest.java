@@ -79,7 +79,7 @@ class MissedDeadlineTest extends ClientStory {
         Attempt first = submitted();
         deny(first, Denial.Reason.CONFLICT, 7);
         gateway.send(new ToProcess.TurnGranted(
-                first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7, 1_000_000));
+                first.id(), gateway.take(ToGateway.AskTurn.class).turn(), 7, 1_000_000));
 
         assertEndsWith(call, "TOO_LATE", "body", "550 ms");
     }

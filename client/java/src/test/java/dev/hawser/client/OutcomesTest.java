@@ -118,7 +118,7 @@ class OutcomesTest extends ClientStory {
 
         gateway.send(new ToProcess.Denied(first.attempt().id(), 1, 7, Denial.of(Denial.Reason.MOVED)));
         ToGateway.AskTurn ask = gateway.take(ToGateway.AskTurn.class);
-        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000));
+        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.turn(), 7, 1_000_000));
         assertThat(gateway.take(ToGateway.Submit.class).groups()).containsExactly(3);
     }
 
@@ -146,7 +146,7 @@ class OutcomesTest extends ClientStory {
         Attempt first = submitted();
         deny(first, Denial.Reason.CONFLICT, 7);
         gateway.send(new ToProcess.TurnGranted(
-                first.id(), gateway.take(ToGateway.AskTurn.class).request(), 7, 1_000_000));
+                first.id(), gateway.take(ToGateway.AskTurn.class).turn(), 7, 1_000_000));
         Attempt second = submitted();
 
         // Taken for the second attempt's, these would start a third, or report as failed what then commits.

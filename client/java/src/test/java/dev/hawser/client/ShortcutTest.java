@@ -249,7 +249,7 @@ class ShortcutTest extends ClientStory {
         assertThat(leader.isLinked()).isFalse();
         assertThat(client.snapshot().time()).isEqualTo(100);
         ToGateway.AskTurn again = askedOf(gateway);
-        assertThat(again.request()).isEqualTo(2);
+        assertThat(again.turn()).isEqualTo(2);
         assertThat(again.rank()).as("it keeps its place").isEqualTo(100);
         assertNothingSubmitted();
     }
@@ -510,6 +510,6 @@ class ShortcutTest extends ClientStory {
     }
 
     private static ToProcess grantOf(ToGateway.AskTurn ask) {
-        return new ToProcess.TurnGranted(ask.id(), ask.request(), 7, 1_000_000);
+        return new ToProcess.TurnGranted(ask.id(), ask.turn(), 7, 1_000_000);
     }
 }

@@ -37,7 +37,7 @@ class StaleJudgementTest extends ClientStory {
         var call = fillSlot(TransactionOptions.DEFAULT);
         Attempt reads = submitted();
         deny(reads, Denial.Reason.CONFLICT, 7);
-        int request = gateway.take(ToGateway.AskTurn.class).request();
+        int request = gateway.take(ToGateway.AskTurn.class).turn();
         gateway.send(
                 entry(YARD, 101, foreign(1), put("slot", "empty")),
                 end(101),
@@ -54,7 +54,7 @@ class StaleJudgementTest extends ClientStory {
         assertThat(call).isNotDone();
         Attempt reads = submitted();
         deny(reads, Denial.Reason.CONFLICT, 7);
-        int request = gateway.take(ToGateway.AskTurn.class).request();
+        int request = gateway.take(ToGateway.AskTurn.class).turn();
         gateway.send(
                 entry(YARD, 101, foreign(1), put("slot", "empty")),
                 end(101),

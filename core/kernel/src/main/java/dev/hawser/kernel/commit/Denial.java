@@ -101,6 +101,15 @@ public record Denial(
         return new Denial(in.readEnum(REASONS), in.readInt(), Key.read(in));
     }
 
+    public void writeWithFound(ByteWriter out) {
+        write(out);
+        writeFound(out);
+    }
+
+    public static Denial readWithFound(ByteReader in) {
+        return read(in).readFound(in);
+    }
+
     /** Writes what a message for the attempt's sender has after the denial itself. */
     public void writeFound(ByteWriter out) {
         if (mayHaveFound()) {

@@ -1,5 +1,7 @@
 package dev.hawser.kernel.history;
 
+import dev.hawser.codegen.Wire.Big;
+import dev.hawser.codegen.Wire.Value;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 
@@ -11,8 +13,9 @@ import dev.hawser.kernel.bytes.ByteWriter;
  * @param identity that identity's name
  * @param position it has acknowledged every commit up to here
  */
+@Value
 public record ConsumerEntry(
-        String name, long serial, String pattern, long owner, String identity, HistoryPosition position) {
+        String name, long serial, String pattern, @Big long owner, String identity, HistoryPosition position) {
     /** The most consumers that a cluster keeps. The log relies on this limit, and on the next. */
     public static final int MAX_COUNT = 1_000;
 
@@ -27,17 +30,10 @@ public record ConsumerEntry(
     }
 
     public void write(ByteWriter out) {
-        out.writeString(name).writeVarint(serial).writeString(pattern);
-        position.write(out.writeVarint(owner).writeString(identity));
+        ConsumerEntryCodec.write(this, out);
     }
 
     public static ConsumerEntry read(ByteReader in) {
-        return new ConsumerEntry(
-                in.readString(),
-                in.readVarint(),
-                in.readString(),
-                in.readVarint(),
-                in.readString(),
-                HistoryPosition.read(in));
+        return ConsumerEntryCodec.read(in);
     }
 }

@@ -1,9 +1,11 @@
 package dev.hawser.kernel.history;
 
+import dev.hawser.codegen.Wire.Value;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 
 /** One of all the shares that have had a name. The history knows it by its id, and references by its name and generation. */
+@Value
 public record ListedShare(int id, String name, long generation) {
     /** Returns the one text in which the history and a restore give both. No name has a star, and a generation of 0 is left out. */
     public static String qualifiedName(String name, long generation) {
@@ -19,10 +21,10 @@ public record ListedShare(int id, String name, long generation) {
     }
 
     public void write(ByteWriter out) {
-        out.writeVarint(id).writeString(name).writeVarint(generation);
+        ListedShareCodec.write(this, out);
     }
 
     public static ListedShare read(ByteReader in) {
-        return new ListedShare(in.readInt(), in.readString(), in.readVarint());
+        return ListedShareCodec.read(in);
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.kernel.lookup;
 
+import dev.hawser.codegen.Wire.Value;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -13,6 +14,7 @@ import dev.hawser.kernel.keys.KeyRange;
  * @param sample if there are no objects, a key that shows which type of key the range's map or set has now, by preference another spelling of
  *     the range's start. Otherwise, or if there is no such key, it is empty
  */
+@Value
 public record Extract(long since, long through, KeyRange range, Slice objects, Key sample) {
     /** An extract ends with the object that takes it past this size, as its leader does nothing else while it cuts one. */
     public static final int FULL_BYTES = 128 << 10;
@@ -22,11 +24,10 @@ public record Extract(long since, long through, KeyRange range, Slice objects, K
     }
 
     public void write(ByteWriter out) {
-        range.write(out.writeVarint(since).writeVarint(through));
-        sample.write(out.writeSlice(objects));
+        ExtractCodec.write(this, out);
     }
 
     public static Extract read(ByteReader in) {
-        return new Extract(in.readVarint(), in.readVarint(), KeyRange.read(in), in.readSlice(), Key.read(in));
+        return ExtractCodec.read(in);
     }
 }

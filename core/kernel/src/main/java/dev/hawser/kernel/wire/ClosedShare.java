@@ -1,7 +1,6 @@
 package dev.hawser.kernel.wire;
 
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.kernel.history.ListedShare;
 
 /**
@@ -10,16 +9,7 @@ import dev.hawser.kernel.history.ListedShare;
  *
  * @param filler the number, other than 0, by which the import or restore opens it
  */
-public record ClosedShare(ListedShare share, long filler) {
+public record ClosedShare(ListedShare share, @Fixed long filler) {
     /** The first version of the clients' wire, and of the cluster, that has closed shares. */
     public static final int FIRST_VERSION = 11;
-
-    void write(ByteWriter out) {
-        share.write(out);
-        out.writeLong(filler);
-    }
-
-    static ClosedShare read(ByteReader in) {
-        return new ClosedShare(ListedShare.read(in), in.readLong());
-    }
 }

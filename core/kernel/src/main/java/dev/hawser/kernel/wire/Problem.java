@@ -1,9 +1,11 @@
 package dev.hawser.kernel.wire;
 
+import dev.hawser.codegen.Wire.Value;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 
 /** Why a gateway turns down a request, or ends a session. The text is for people, and says what to do. */
+@Value
 public record Problem(Code code, String text) {
     /** The kinds of problem. */
     public enum Code {
@@ -23,10 +25,10 @@ public record Problem(Code code, String text) {
     }
 
     public void write(ByteWriter out) {
-        out.writeEnum(code).writeString(text);
+        ProblemCodec.write(this, out);
     }
 
     public static Problem read(ByteReader in) {
-        return new Problem(in.readEnum(Code.values()), in.readString());
+        return ProblemCodec.read(in);
     }
 }

@@ -30,8 +30,6 @@ public record Section(int share, Kind kind, Slice data) {
         RESUMED_COPY
     }
 
-    private static final Kind[] KINDS = Kind.values();
-
     /** Leaves out the changes to other keys, and the entries that have no others. */
     public Section within(KeyRanges ranges) {
         if (ranges.isAll()) {
@@ -123,13 +121,5 @@ public record Section(int share, Kind kind, Slice data) {
                 visitor.accept(form, change);
             }
         }
-    }
-
-    public void write(ByteWriter out) {
-        out.writeVarint(share).writeEnum(kind).writeSlice(data);
-    }
-
-    public static Section read(ByteReader in) {
-        return new Section(in.readInt(), in.readEnum(KINDS), in.readSlice());
     }
 }

@@ -1,8 +1,12 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.codegen.Wire.Family;
+import dev.hawser.codegen.Wire.Fixed;
+import dev.hawser.codegen.Wire.Kind;
+import dev.hawser.codegen.Wire.Longer;
+import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.log.Position;
@@ -19,6 +23,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the directory, as group 0 logs it. One that a late copy could do harm with is logged inside an {@link Ordered}. */
+@Family(
+        value = Reader.LOG,
+        byHand = {15, 16, 27, 28, 30, 40, 100})
 public sealed interface Command extends Message {
     /** Returns the next state, or throws a {@link Refusal}. */
     DirectoryState applyTo(DirectoryState state);
@@ -34,6 +41,7 @@ public sealed interface Command extends Message {
     }
 
     /** A command with the date at which the leader has proposed it, for the {@link Chronicle}. */
+    @Kind(160)
     record Dated(Chronicle.Dating date, Command command) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -51,28 +59,19 @@ public sealed interface Command extends Message {
         public @Nullable Problem refusalIn(DirectoryState state) {
             return command.refusalIn(state);
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            date.write(out.writeByte(160));
-            command.write(out);
-        }
     }
 
     /** Changes nothing. The leader answers with what the {@link Chronicle} has after a cluster time. */
+    @Kind(161)
     record ReadChronicle(long after) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(161).writeVarint(after);
-        }
     }
 
     /** A command with the ticket by which it takes effect at most once, and never late. {@link Orders} has the rules. */
+    @Kind(50)
     record Ordered(Ticket ticket, String subject, Command command) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -104,28 +103,19 @@ public sealed interface Command extends Message {
             Orders.Decision decision = state.orders().decisionOn(ticket);
             return decision == null ? null : decision.refusal();
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            ticket.write(out.writeByte(50));
-            command.write(out.writeString(subject));
-        }
     }
 
     /** Stands in for an order that a server would refuse, so that no other copy of that order is carried out afterwards. */
+    @Kind(51)
     record Refuse(Problem problem) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             throw new Refusal(problem.code(), problem.text());
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            problem.write(out.writeByte(51));
-        }
     }
 
     /** Stands in for an order that has expired. Leaders' clocks differ, so the log must say that it has. */
+    @Kind(52)
     record Expire(Ordered order) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -139,18 +129,13 @@ public sealed interface Command extends Message {
         public @Nullable Problem refusalIn(DirectoryState state) {
             return order.refusalIn(state);
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            order.ticket().write(out.writeByte(52));
-            order.command().write(out.writeString(order.subject()));
-        }
     }
 
     /**
      * Takes over a leader's own copy, if the log has nothing as new: when the cluster is founded, and if group 0 has
      * started from old disks.
      */
+    @Kind(1)
     record Adopt(DirectoryState adopted) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -158,37 +143,24 @@ public sealed interface Command extends Message {
                     ? new DirectoryState(adopted.directory(), Math.max(adopted.fencedThrough(), state.fencedThrough()))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            adopted.write(out.writeByte(1));
-        }
     }
 
     /** Comes before all other changes of a leader, and before each {@link CountGroups}. See {@link History}. */
-    record BeginEra(long era) implements Command {
+    @Kind(41)
+    record BeginEra(@Fixed long era) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.directory().with(state.directory().history().nextIn(era)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(41).writeLong(era);
-        }
     }
 
     /** Keeps the ids born up to this time from committing in later groups alone. With a birth of 0 it only reads the directory. */
+    @Kind(2)
     record Fence(long birth) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return new DirectoryState(
                     state.directory(), Math.max(state.fencedThrough(), birth), state.orders(), state.chronicle());
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(2).writeVarint(birth);
         }
     }
 
@@ -199,7 +171,12 @@ public sealed interface Command extends Message {
      * @param lostGroups those that seem to have no leader, and so get no share
      * @param filler see {@link ShareEntry#filler}
      */
-    record CreateShares(List<String> names, List<Long> restoredGenerations, List<Integer> lostGroups, long filler)
+    @Kind(3)
+    record CreateShares(
+            List<String> names,
+            List<Long> restoredGenerations,
+            List<Integer> lostGroups,
+            @Longer(180) @Fixed long filler)
             implements Command {
         public CreateShares(List<String> names, List<Long> restoredGenerations) {
             this(names, restoredGenerations, List.of(), 0);
@@ -241,72 +218,47 @@ public sealed interface Command extends Message {
                     ? all
                     : all.stream().filter(group -> !lost.contains(group)).toList();
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(filler == 0 ? 3 : 180).writeStrings(names);
-            out.writeList(restoredGenerations, (Long generation, ByteWriter list) -> list.writeVarint(generation));
-            out.writeList(lostGroups, (Integer group, ByteWriter list) -> list.writeVarint(group));
-            if (filler != 0) {
-                out.writeLong(filler);
-            }
-        }
     }
 
     /** Opens closed shares. No share is closed twice, and no id is used twice, so a late copy of this does no harm. */
+    @Kind(181)
     record EndFilling(List<Integer> shares) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.directory().with(state.directory().shares().reopening(shares)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(181).writeInts(shares);
-        }
     }
 
     /** Changes nothing. The leader that proposes it has creations and deletions of shares wait a little, so that a backup finds a cut. */
+    @Kind(29)
     record HoldShares() implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(29);
-        }
     }
 
     /** Adds a server, or notes its new address, roles or zone. */
+    @Kind(4)
     record Register(Member member) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.layout().register(member));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            member.write(out.writeByte(4));
-        }
     }
 
     /** Notes which version a server's release speaks. The last such word of an upgrade switches the cluster. */
+    @Kind(120)
     record Declare(Releases.Declaration word) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             return state.with(directory.with(directory.releases().with(word, state.layout())));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            word.write(out.writeByte(120));
-        }
     }
 
     /** Notes {@link Releases#shortOwnersEnd}, once. Only release 0.5.0 gives this command. */
+    @Kind(210)
     record EndShortOwners(long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -315,15 +267,11 @@ public sealed interface Command extends Message {
                     ? state.with(state.directory().with(releases.endingShortOwnersAt(time)))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(210).writeVarint(time);
-        }
     }
 
     /** Revokes tokens, and forgets the revocations that have expired by a time in seconds since 1970. */
-    record Revoke(Revocation revocation, long expiredBy) implements Command {
+    @Kind(121)
+    record Revoke(Revocation revocation, @Fixed long expiredBy) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
@@ -339,51 +287,33 @@ public sealed interface Command extends Message {
                 return false;
             }
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            revocation.write(out.writeByte(121));
-            out.writeLong(expiredBy);
-        }
     }
 
     /** Drains a server, removes it, or takes either back. */
+    @Kind(5)
     record SetStanding(int server, Standing standing) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Refusal.unless(standing != Standing.REMOVED, "a server leaves before it is removed");
             return state.with(state.layout().withStanding(server, standing));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(5).writeVarint(server).writeEnum(standing);
-        }
     }
 
     /** Takes over group 1's fences, as they were when that had logged that the cluster may grow to so many groups. */
+    @Kind(58)
     record RecallFences(long birth, int groups) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return new Fence(birth).applyTo(state);
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(58).writeVarint(birth).writeVarint(groups);
-        }
     }
 
     /** Changes nothing. The leader begins an era before it, which voids group 1's answers, and then tells that group the highest number. */
+    @Kind(226)
     record CountGroups() implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state;
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(226);
         }
     }
 
@@ -452,6 +382,7 @@ public sealed interface Command extends Message {
     }
 
     /** Starts the next moves of a split. A share stays where it is if it can no longer leave, or if its move is called off. */
+    @Kind(107)
     record ContinueSplit() implements Command {
         /** The source is short of time, and the shares that are moving take memory twice. */
         private static final int MAX_MOVING_SHARES = 8;
@@ -486,14 +417,10 @@ public sealed interface Command extends Message {
             return state.with(moving.isEmpty() ? directory : directory.with(all.with(moving)))
                     .with(state.layout().with(splits.waitingFor(left)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(107);
-        }
     }
 
     /** Begins to change the set of stores, unless things have changed since that was planned in this version of it. */
+    @Kind(80)
     record ChangeStores(int version, List<Integer> stores) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -505,14 +432,10 @@ public sealed interface Command extends Message {
                     && (!stores.isEmpty() || layout.groupCount() == 1);
             return possible ? state.with(layout.with(set.changingTo(stores))) : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(80).writeVarint(version).writeInts(stores);
-        }
     }
 
     /** Ends that change, as so many groups have logged its version, with this highest time. It lapses if a group has been added since. */
+    @Kind(81)
     record SettleStores(int version, int groups, long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -521,14 +444,10 @@ public sealed interface Command extends Message {
                     ? state.with(layout.with(layout.storeSet().settledAt(time)))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(81).writeVarint(version).writeVarint(groups).writeVarint(time);
-        }
     }
 
     /** Has the cluster refuse writes, or take them again. */
+    @Kind(90)
     record SetReadOnly(ReadOnly order) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -536,41 +455,28 @@ public sealed interface Command extends Message {
                     Math.max(order.orderedAt(), state.directory().readOnly().orderedAt() + 1);
             return state.with(state.directory().with(new ReadOnly(order.on(), orderedAt)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            order.write(out.writeByte(90));
-        }
     }
 
     /** Orders an index, at a cluster time. The groups then build it by themselves. */
+    @Kind(91)
     record CreateIndex(IndexDefinition index, long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
             return state.with(directory.with(directory.indexes().with(index, time, directory)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            index.write(out.writeByte(91));
-            out.writeVarint(time);
-        }
     }
 
+    @Kind(92)
     record DropIndex(String name, long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.directory().with(state.directory().indexes().without(name, time)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(92).writeString(name).writeVarint(time);
-        }
     }
 
     /** Starts to move a replica, unless things have changed since the move was planned. */
+    @Kind(7)
     record Move(int group, int from, int to) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -581,41 +487,29 @@ public sealed interface Command extends Message {
                     && state.layout().activeStores().contains(to);
             return possible ? state.with(entry.replacing(from, to)) : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(7).writeVarint(group).writeVarint(from).writeVarint(to);
-        }
     }
 
     /** Names the server that should lead a group. */
+    @Kind(8)
     record Prefer(int group, int leader) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.layout().group(group).preferring(leader));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(8).writeVarint(group).writeVarint(leader);
-        }
     }
 
     /** A group's leader says that the group has exactly the voters that this move wanted, as of a committed position. */
+    @Kind(9)
     record Settle(int group, int move, Position reached) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             GroupEntry entry = state.layout().group(group);
             return entry.move() == move ? state.with(entry.settled(reached)) : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            reached.write(out.writeByte(9).writeVarint(group).writeVarint(move));
-        }
     }
 
     /** A founder of an added group is about to start its replica. It is refused unless that is the first time. */
+    @Kind(53)
     record StartFirst(int group, int server) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -623,23 +517,14 @@ public sealed interface Command extends Message {
             Refusal.unless(entry.unstarted().contains(server), "server %d may have run group %d before", server, group);
             return state.with(entry.startedBy(List.of(server)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(53).writeVarint(group).writeVarint(server);
-        }
     }
 
     /** A server says that it has discarded its replica. */
+    @Kind(10)
     record Release(int group, int server) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.layout().group(group).releasedBy(server));
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(10).writeVarint(group).writeVarint(server);
         }
     }
 
@@ -647,7 +532,8 @@ public sealed interface Command extends Message {
      * Closes an unused cluster to all but the process that restores a backup, and moves its time past the backup's. While that backup is
      * being restored it changes nothing, and afterwards it is refused.
      */
-    record BeginRestore(long backup, long time) implements Command {
+    @Kind(11)
+    record BeginRestore(@Fixed long backup, long time) implements Command {
         /** Over 30,000 years, and still far from overflow. */
         private static final long MAX_TIME = 1L << 60;
 
@@ -675,15 +561,11 @@ public sealed interface Command extends Message {
                     "applications have already asked this cluster about their transactions; make a new one with 'hawser init --for-restore'");
             return state.with(directory.with(restoring));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(11).writeLong(backup).writeVarint(time);
-        }
     }
 
     /** Opens a restored cluster to everyone, at a cluster time. That is 0 in version 8. */
-    record FinishRestore(long backup, long time) implements Command {
+    @Kind(12)
+    record FinishRestore(@Fixed long backup, @Longer(170) long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Provenance provenance = state.directory().provenance();
@@ -693,31 +575,20 @@ public sealed interface Command extends Message {
                     : state.with(state.directory()
                             .with(new Provenance(Phase.SERVING, backup, provenance.startTime(), null, time)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(time == 0 ? 12 : 170).writeLong(backup);
-            if (time != 0) {
-                out.writeVarint(time);
-            }
-        }
     }
 
     /** Opens to everyone the shares that a recovery has closed. */
+    @Kind(95)
     record OpenClosedShares() implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(
                     state.directory().with(state.directory().provenance().withoutClosedShares()));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(95);
-        }
     }
 
     /** Notes that somebody is about to be given a ticket to delete a share, unless that has been noted. */
+    @Kind(22)
     record AskDelete(int share, long time) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -727,14 +598,10 @@ public sealed interface Command extends Message {
                     ? state.with(state.directory().with(shares.with(entry.withDeletionAskedAt(Math.max(1, time)))))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(22).writeVarint(share).writeVarint(time);
-        }
     }
 
     /** Takes that note away. It is only logged as an order on the share's name, which makes all those tickets lapse. */
+    @Kind(23)
     record CallOffDelete(int share) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -744,14 +611,10 @@ public sealed interface Command extends Message {
                     ? state.with(state.directory().with(shares.with(entry.withDeletionAskedAt(0))))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(23).writeVarint(share);
-        }
     }
 
     /** Decides to delete a share. There is no way back, and whoever leads the directory sees it through. */
+    @Kind(20)
     record BeginDelete(int share) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -772,14 +635,10 @@ public sealed interface Command extends Message {
             }
             return state.with(state.directory().with(shares.with(entry.beingDeleted())));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(20).writeVarint(share);
-        }
     }
 
     /** Frees the name of a share whose group has logged its deletion. */
+    @Kind(21)
     record FinishDelete(int share) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -789,17 +648,13 @@ public sealed interface Command extends Message {
                     ? state.with(state.directory().with(shares.without(entry)))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(21).writeVarint(share);
-        }
     }
 
     /**
      * Starts to move a share. The two groups' leaders then carry the move out. Moving a share to its own group calls off the move that
      * is under way.
      */
+    @Kind(13)
     record MoveShare(int share, int from, int to) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -829,14 +684,10 @@ public sealed interface Command extends Message {
             ShareEntry next = stays ? entry.moving(entry.movingTo(), true) : entry.moving(to, false);
             return state.with(directory.with(directory.shares().with(next)));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(13).writeVarint(share).writeVarint(from).writeVarint(to);
-        }
     }
 
     /** A group's leader says that this move has left the share with its group: it has arrived, or has been called off. */
+    @Kind(14)
     record EndMove(int share, int move, int group) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -846,16 +697,12 @@ public sealed interface Command extends Message {
                     ? state.with(directory.with(directory.shares().with(entry.afterMove(group))))
                     : state;
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(14).writeVarint(share).writeVarint(move).writeVarint(group);
-        }
     }
 
     /** The directory's steps in a merge of all data groups. See {@link Merges}. */
     sealed interface MergeStep extends Command {
         /** Begins a merge, unless one is under way or there is only one data group. No group splits before that cluster time. */
+        @Kind(105)
         record Begin(long splitsHeldUntil) implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
@@ -866,14 +713,10 @@ public sealed interface Command extends Message {
                                 ? layout
                                 : layout.in(Merges.Phase.MOVING_SHARES));
             }
-
-            @Override
-            public void write(ByteWriter out) {
-                out.writeByte(105).writeVarint(splitsHeldUntil);
-            }
         }
 
         /** Begins no further moves. The shares that have moved stay where they are. */
+        @Kind(101)
         record CallOff() implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
@@ -882,14 +725,10 @@ public sealed interface Command extends Message {
                         "all shares have moved, so it is too late to call the merge off; 'hawser grow' can add groups once it has ended");
                 return state.with(state.layout().in(Merges.Phase.NONE));
             }
-
-            @Override
-            public void write(ByteWriter out) {
-                out.writeByte(101);
-            }
         }
 
         /** Starts to move those of the shares to the survivor that are at rest in another group. */
+        @Kind(102)
         record MoveShares(List<Integer> shares) implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
@@ -904,14 +743,10 @@ public sealed interface Command extends Message {
                         ? state.with(state.directory().with(all.with(moving)))
                         : state;
             }
-
-            @Override
-            public void write(ByteWriter out) {
-                out.writeByte(102).writeInts(shares);
-            }
         }
 
         /** Lets the other groups end their logs, if every share is at rest in the survivor. There is no way back from this. */
+        @Kind(103)
         record EndGroups() implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
@@ -920,14 +755,10 @@ public sealed interface Command extends Message {
                                 .allMatch(share -> share.group() == Merges.SURVIVOR && !share.isMoving());
                 return isDue ? state.with(state.layout().in(Merges.Phase.RETIRING_GROUPS)) : state;
             }
-
-            @Override
-            public void write(ByteWriter out) {
-                out.writeByte(103);
-            }
         }
 
         /** The survivor says that it has logged a group's final state. The last of these ends the merge. */
+        @Kind(104)
         record Retire(int group) implements MergeStep {
             @Override
             public DirectoryState applyTo(DirectoryState state) {
@@ -935,11 +766,6 @@ public sealed interface Command extends Message {
                 return layout.merges().phase() == Merges.Phase.RETIRING_GROUPS && !layout.isRetired(group)
                         ? state.with(layout.retiring(group))
                         : state;
-            }
-
-            @Override
-            public void write(ByteWriter out) {
-                out.writeByte(104).writeVarint(group);
             }
         }
     }
@@ -957,67 +783,21 @@ public sealed interface Command extends Message {
         }
     }
 
+    @Override
+    default void write(ByteWriter out) {
+        CommandCodec.write(this, out);
+    }
+
     static Command read(ByteReader in) {
-        int kind = in.readByte();
+        return CommandCodec.read(in);
+    }
+
+    /** Reads the commands that only earlier releases have logged. */
+    static Command readByHand(int kind, ByteReader in) {
         return switch (kind) {
-            case 1 -> new Adopt(DirectoryState.read(in));
-            case 2 -> new Fence(in.readVarint());
-            case 3, 180 ->
-                new CreateShares(
-                        in.readList(ByteReader::readString),
-                        in.readList(ByteReader::readVarint),
-                        in.readList(ByteReader::readInt),
-                        kind == 3 ? 0 : in.readLong());
-            case 181 -> new EndFilling(in.readList(ByteReader::readInt));
-            case 120 -> new Declare(Releases.Declaration.read(in));
-            case 121 -> new Revoke(Revocation.read(in), in.readLong());
-            case 4 -> new Register(Member.read(in));
-            case 5 -> new SetStanding(in.readInt(), in.readEnum(Standing.values()));
-            case 6 -> new GrowTo(in.readInt());
-            case 7 -> new Move(in.readInt(), in.readInt(), in.readInt());
-            case 8 -> new Prefer(in.readInt(), in.readInt());
-            case 9 -> new Settle(in.readInt(), in.readInt(), Position.read(in));
-            case 10 -> new Release(in.readInt(), in.readInt());
-            case 11 -> new BeginRestore(in.readLong(), in.readVarint());
-            case 12 -> new FinishRestore(in.readLong(), 0);
-            case 170 -> new FinishRestore(in.readLong(), in.readVarint());
-            case 13 -> new MoveShare(in.readInt(), in.readInt(), in.readInt());
-            case 14 -> new EndMove(in.readInt(), in.readInt(), in.readInt());
             case 15, 16 -> PastBalancing.read(kind, in);
-            case 20 -> new BeginDelete(in.readInt());
-            case 21 -> new FinishDelete(in.readInt());
-            case 22 -> new AskDelete(in.readInt(), in.readVarint());
-            case 23 -> new CallOffDelete(in.readInt());
-            case 29 -> new HoldShares();
-            case 27, 28, 30, 40 -> PastForces.read(kind, in);
-            case 41 -> new BeginEra(in.readLong());
-            case 95 -> new OpenClosedShares();
-            case 50 -> new Ordered(Ticket.read(in), in.readString(), read(in));
-            case 53 -> new StartFirst(in.readInt(), in.readInt());
-            case 58 -> new RecallFences(in.readVarint(), in.readInt());
-            case 80 -> new ChangeStores(in.readInt(), in.readList(ByteReader::readInt));
-            case 81 -> new SettleStores(in.readInt(), in.readInt(), in.readVarint());
-            case 51 -> new Refuse(Problem.read(in));
-            case 52 -> new Expire(new Ordered(Ticket.read(in), in.readString(), read(in)));
-            // Only the logs of folder format 7 have this one.
             case 100 -> new MergeStep.Begin(0);
-            case 105 -> new MergeStep.Begin(in.readVarint());
-            case 106 ->
-                new BeginSplit(
-                        in.readInt(), in.readInt(), in.readInt(), IdRanges.read(in), in.readString(), in.readVarint());
-            case 107 -> new ContinueSplit();
-            case 101 -> new MergeStep.CallOff();
-            case 102 -> new MergeStep.MoveShares(in.readList(ByteReader::readInt));
-            case 103 -> new MergeStep.EndGroups();
-            case 104 -> new MergeStep.Retire(in.readInt());
-            case 91 -> new CreateIndex(IndexDefinition.read(in), in.readVarint());
-            case 92 -> new DropIndex(in.readString(), in.readVarint());
-            case 160 -> new Dated(Chronicle.Dating.read(in), read(in));
-            case 226 -> new CountGroups();
-            case 161 -> new ReadChronicle(in.readVarint());
-            case 210 -> new EndShortOwners(in.readVarint());
-            case 90 -> new SetReadOnly(ReadOnly.read(in));
-            default -> throw new MalformedException("unknown kind of command to the directory: " + kind);
+            default -> PastForces.read(kind, in);
         };
     }
 }

@@ -1,7 +1,5 @@
 package dev.hawser.server.memory;
 
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.List;
 
 /**
@@ -20,11 +18,7 @@ public record Room(
     public static final Room BOUNDLESS = new Room(0, 0, Long.MAX_VALUE, false, 0, List.of());
 
     /** What the server's replica of a group must keep. */
-    public record Held(int group, long objectBytes, long historyBytes) {
-        private void write(ByteWriter out) {
-            out.writeVarint(group).writeVarint(objectBytes).writeVarint(historyBytes);
-        }
-    }
+    public record Held(int group, long objectBytes, long historyBytes) {}
 
     /** Returns how much of this server's data such a replica would be. */
     public long costOf(Held replica) {
@@ -41,24 +35,5 @@ public record Room(
     /** Returns the size of the directory at which data would take that part of this heap. */
     public long roomForDirectory(int percent) {
         return heapBytes / 100 * percent - (dataBytes - directoryBytes);
-    }
-
-    public void write(ByteWriter out) {
-        out.writeVarint(dataBytes)
-                .writeVarint(directoryBytes)
-                .writeVarint(heapBytes)
-                .writeBoolean(hasGateway)
-                .writeVarint(bytesPerReplica)
-                .writeList(replicas, Held::write);
-    }
-
-    public static Room read(ByteReader in) {
-        return new Room(
-                in.readVarint(),
-                in.readVarint(),
-                in.readVarint(),
-                in.readBoolean(),
-                in.readVarint(),
-                in.readList(held -> new Held(held.readInt(), held.readVarint(), held.readVarint())));
     }
 }

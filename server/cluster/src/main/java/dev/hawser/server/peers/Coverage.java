@@ -1,7 +1,5 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.server.directory.Lineage;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -78,29 +76,5 @@ public record Coverage(int group, List<Span> spans, List<Hole> wanted, long repl
 
     boolean hasReplayed(long sequence) {
         return replayedThrough >= Math.max(1, sequence);
-    }
-
-    void write(ByteWriter out) {
-        out.writeVarint(group)
-                .writeList(
-                        spans,
-                        (Span span, ByteWriter list) -> list.writeVarint(span.after)
-                                .writeVarint(span.through)
-                                .writeVarint(span.startTime)
-                                .writeVarint(span.settled))
-                .writeList(
-                        wanted,
-                        (Hole hole, ByteWriter list) ->
-                                list.writeVarint(hole.after).writeVarint(hole.through))
-                .writeVarint(replayedThrough);
-    }
-
-    static Coverage read(ByteReader in) {
-        return new Coverage(
-                in.readInt(),
-                in.readList(
-                        span -> new Span(span.readVarint(), span.readVarint(), span.readVarint(), span.readVarint())),
-                in.readList(hole -> new Hole(hole.readVarint(), hole.readVarint())),
-                in.readVarint());
     }
 }

@@ -1,8 +1,5 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
-
 /**
  * What one server knows of the holder of a lease.
  *
@@ -16,18 +13,5 @@ public record HolderSilence(LeaseHolders.Holder holder, long heardAt, long silen
         boolean isOlder = heardAt == other.heardAt ? silentMicros < other.silentMicros : heardAt < other.heardAt;
         HolderSilence newer = isOlder ? other : this;
         return new HolderSilence(holder, newer.heardAt, newer.silentMicros, hasClosed || other.hasClosed);
-    }
-
-    void write(ByteWriter out) {
-        out.writeVarint(holder.share()).writeLong(holder.token());
-        out.writeVarint(heardAt).writeVarint(silentMicros).writeBoolean(hasClosed);
-    }
-
-    static HolderSilence read(ByteReader in) {
-        return new HolderSilence(
-                new LeaseHolders.Holder(in.readInt(), in.readLong()),
-                in.readVarint(),
-                in.readVarint(),
-                in.readBoolean());
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.codegen.Wire.Fixed;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class LeaseHolders {
     private static final int HEARTBEATS_TO_FORGET = 300;
 
     /** A lease's share and token. Processes choose tokens, so it is comparable for the sake of hash tables. */
-    public record Holder(int share, long token) implements Comparable<Holder> {
+    public record Holder(int share, @Fixed long token) implements Comparable<Holder> {
         @Override
         public int compareTo(Holder other) {
             return share != other.share ? Integer.compare(share, other.share) : Long.compare(token, other.token);

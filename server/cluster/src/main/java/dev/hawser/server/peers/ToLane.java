@@ -1,8 +1,12 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.codegen.Wire.Family;
+import dev.hawser.codegen.Wire.Fixed;
+import dev.hawser.codegen.Wire.Kind;
+import dev.hawser.codegen.Wire.Reader;
+import dev.hawser.codegen.Wire.Via;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.keys.Key;
@@ -13,50 +17,41 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** What leaders and stores answer to the part of a gateway that serves sessions. */
+@Family(Reader.SERVER)
 public sealed interface ToLane extends Message {
     /**
      * Answers {@code Validate} and {@code Check}.
      *
      * @param storeSet the lowest version of the set of stores in which the time of a commit may be told
      */
-    record Voted(AttemptId attempt, int group, Vote vote, int storeSet) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            attempt.write(out.writeByte(1));
-            vote.write(out.writeVarint(group));
-            if (vote instanceof Vote.No no) {
-                no.denial().writeFound(out);
-            }
-            out.writeVarint(storeSet);
-        }
-    }
+    @Kind(1)
+    record Voted(
+            AttemptId attempt,
+            int group,
+
+            @Via(read = "readWithFound", write = "writeWithFound")
+            Vote vote,
+
+            int storeSet)
+            implements ToLane {}
 
     /**
      * Stands for a {@link Voted} for each of some attempts of a {@code Bundle} that have committed.
      *
      * @param commits each attempt's id, and then its time in eight bytes
      */
+    @Kind(110)
     record Commits(int group, int storeSet, Slice commits) implements ToLane {
         public void forEach(Consumer<? super Voted> action) {
             for (ByteReader in = commits.reader(); in.hasMore(); ) {
                 action.accept(new Voted(AttemptId.read(in), group, Vote.Committed.readTime(in), storeSet));
             }
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(110).writeVarint(group).writeVarint(storeSet).writeSlice(commits);
-        }
     }
 
     /** Answers the {@code Recheck} with the same denier. Its yes says only that the reads are current. */
-    record Rechecked(AttemptId attempt, int denier, int group, Vote vote) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            attempt.write(out.writeByte(50));
-            vote.write(out.writeVarint(denier).writeVarint(group));
-        }
-    }
+    @Kind(50)
+    record Rechecked(AttemptId attempt, int denier, int group, Vote vote) implements ToLane {}
 
     /**
      * Answers the {@code Fence} with the same question. The time and the number are those of the attempt that committed, or 0.
@@ -64,6 +59,7 @@ public sealed interface ToLane extends Message {
      * @param mostGroups from group 1: a group with a higher number, unless the cluster was founded with it, will take the id only with the vote of group 1
      * @param storeSet as in {@link Voted}
      */
+    @Kind(2)
     record Fenced(
             Question question,
             int group,
@@ -86,97 +82,48 @@ public sealed interface ToLane extends Message {
         public Fenced withStoreSet(int version) {
             return new Fenced(question, group, finding, time, attempt, mostGroups, version, returned);
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            question.write(out.writeByte(2));
-            out.writeVarint(group)
-                    .writeEnum(finding)
-                    .writeVarint(time)
-                    .writeVarint(attempt)
-                    .writeVarint(mostGroups)
-                    .writeVarint(storeSet);
-            returned.write(out);
-        }
     }
 
     /** The turn has come in this group. A view at the time holds the latest writes to all that it claims here. */
-    record TurnReady(TxId id, int request, int group, long time) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(3));
-            out.writeVarint(request).writeVarint(group).writeVarint(time);
-        }
-    }
+    @Kind(3)
+    record TurnReady(TxId id, int request, int group, long time) implements ToLane {}
 
     /** The turn is slow, and waits for a rest in this group to end. Until it is ready here, it should hold no keys elsewhere. */
-    record TurnPutOff(TxId id, int request, int group) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(7));
-            out.writeVarint(request).writeVarint(group);
-        }
-    }
+    @Kind(7)
+    record TurnPutOff(TxId id, int request, int group) implements ToLane {}
 
     /** The lease of a turn in one group has run out. */
-    record TurnOver(TxId id, int request, int group) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(8));
-            out.writeVarint(request).writeVarint(group);
-        }
-    }
+    @Kind(8)
+    record TurnOver(TxId id, int request, int group) implements ToLane {}
 
     /** The leader has the request, which need not be repeated while {@link TurnsKept} names the same epoch. */
-    record TurnQueued(TxId id, int request, int group, long rank, long epoch) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(125));
-            out.writeVarint(request).writeVarint(group).writeVarint(rank).writeLong(epoch);
-        }
-    }
+    @Kind(125)
+    record TurnQueued(
+            TxId id,
+            int request,
+            int group,
+            long rank,
+            @Fixed long epoch) implements ToLane {}
 
     /** Answers {@code KeepTurns}. The epoch changes with the leader's term, and whenever the lane's turns have lapsed. */
-    record TurnsKept(int group, long epoch) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(126).writeVarint(group).writeLong(epoch);
-        }
-    }
+    @Kind(126)
+    record TurnsKept(int group, @Fixed long epoch) implements ToLane {}
 
     /** Goes ahead of a {@link TurnReady}, for each key that the turn writes and that has often been handed on lately. */
-    record HotKey(TxId id, int leader, int share, Key key) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(5));
-            key.write(out.writeVarint(leader).writeVarint(share));
-        }
-    }
+    @Kind(5)
+    record HotKey(TxId id, int leader, int share, Key key) implements ToLane {}
 
     /** The turn is next in line, as the one ahead of it has been granted. It is only a hint, and is not repeated. */
-    record TurnIsNext(TxId id) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(4));
-        }
-    }
+    @Kind(4)
+    record TurnIsNext(TxId id) implements ToLane {}
 
     /** The turn waits only for attempts that are on their way into the log. It is only a hint, and is not repeated. */
-    record TurnIsNear(TxId id) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            id.write(out.writeByte(60));
-        }
-    }
+    @Kind(60)
+    record TurnIsNear(TxId id) implements ToLane {}
 
     /** Answers {@code Judge}. The group holds both bookmarks, as it stops if it lacks one. */
-    record Judged(long session, Bookmark asked, Bookmark fed) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            asked.write(out.writeByte(40).writeVarint(session));
-            fed.write(out);
-        }
-    }
+    @Kind(40)
+    record Judged(long session, Bookmark asked, Bookmark fed) implements ToLane {}
 
     /**
      * A store's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered.
@@ -185,42 +132,14 @@ public sealed interface ToLane extends Message {
      * @param countsIn the version of the set of stores in which it has forgotten nothing, or {@link #EVERY_VERSION}
      * @param gapMicros how far apart it would like each lane's rounds to be
      */
+    @Kind(70)
     record TimeKept(long round, long time, int epoch, int countsIn, int gapMicros) implements ToLane {
         public static final int EVERY_VERSION = 0;
-
-        @Override
-        public void write(ByteWriter out) {
-            writeFields(out.writeByte(70));
-        }
-
-        void writeFields(ByteWriter out) {
-            out.writeVarint(round)
-                    .writeVarint(time)
-                    .writeVarint(epoch)
-                    .writeVarint(countsIn)
-                    .writeVarint(gapMicros);
-        }
-
-        static TimeKept readFields(ByteReader in) {
-            return new TimeKept(in.readVarint(), in.readVarint(), in.readInt(), in.readInt(), in.readInt());
-        }
     }
 
     /** The answer to {@code ToServer.AskTimeVia}. It is that of the last store on the way. */
-    record TimeKeptVia(List<Integer> way, TimeKept kept) implements ToLane {
-        @Override
-        public void write(ByteWriter out) {
-            writeFields(out.writeByte(71));
-        }
-
-        void writeFields(ByteWriter out) {
-            kept.writeFields(out.writeInts(way));
-        }
-
-        static TimeKeptVia readFields(ByteReader in) {
-            return new TimeKeptVia(in.readList(ByteReader::readInt), TimeKept.readFields(in));
-        }
-    }
+    @Kind(71)
+    record TimeKeptVia(List<Integer> way, TimeKept kept) implements ToLane {}
 
     /** What a group knows of a fenced id. */
     enum Finding {
@@ -237,34 +156,12 @@ public sealed interface ToLane extends Message {
         OTHER_WORK
     }
 
+    @Override
+    default void write(ByteWriter out) {
+        ToLaneCodec.write(this, out);
+    }
+
     static ToLane read(ByteReader in) {
-        int kind = in.readByte();
-        return switch (kind) {
-            case 1 -> new Voted(AttemptId.read(in), in.readInt(), Vote.readWithFound(in), in.readInt());
-            case 2 ->
-                new Fenced(
-                        Question.read(in),
-                        in.readInt(),
-                        in.readEnum(Finding.values()),
-                        in.readVarint(),
-                        in.readInt(),
-                        in.readInt(),
-                        in.readInt(),
-                        Returned.read(in));
-            case 110 -> new Commits(in.readInt(), in.readInt(), in.readSlice());
-            case 3 -> new TurnReady(TxId.read(in), in.readInt(), in.readInt(), in.readVarint());
-            case 4 -> new TurnIsNext(TxId.read(in));
-            case 60 -> new TurnIsNear(TxId.read(in));
-            case 5 -> new HotKey(TxId.read(in), in.readInt(), in.readInt(), Key.read(in));
-            case 7 -> new TurnPutOff(TxId.read(in), in.readInt(), in.readInt());
-            case 8 -> new TurnOver(TxId.read(in), in.readInt(), in.readInt());
-            case 125 -> new TurnQueued(TxId.read(in), in.readInt(), in.readInt(), in.readVarint(), in.readLong());
-            case 126 -> new TurnsKept(in.readInt(), in.readLong());
-            case 40 -> new Judged(in.readVarint(), Bookmark.read(in), Bookmark.read(in));
-            case 50 -> new Rechecked(AttemptId.read(in), in.readInt(), in.readInt(), Vote.read(in));
-            case 70 -> TimeKept.readFields(in);
-            case 71 -> TimeKeptVia.readFields(in);
-            default -> throw new MalformedException("unknown kind of message to a lane: " + kind);
-        };
+        return ToLaneCodec.read(in);
     }
 }

@@ -1,8 +1,11 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.codegen.Wire.Family;
+import dev.hawser.codegen.Wire.Fixed;
+import dev.hawser.codegen.Wire.Kind;
+import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Problem;
@@ -16,6 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a server's own mailbox takes. */
+@Family(Reader.SERVER)
 public sealed interface ToServer extends Message {
     /**
      * A leader's announcement, for {@link Leaders#onLeading}.
@@ -24,17 +28,15 @@ public sealed interface ToServer extends Message {
      * @param loggedBytes the size of those batches
      * @param index the last batch that it has applied, which lies in that era
      */
-    record Leading(int group, int term, long settled, long replicationMicros, long loggedBytes, long era, long index)
-            implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(1).writeVarint(group).writeVarint(term).writeVarint(settled);
-            out.writeVarint(replicationMicros)
-                    .writeVarint(loggedBytes)
-                    .writeLong(era)
-                    .writeVarint(index);
-        }
-    }
+    @Kind(1)
+    record Leading(
+            int group,
+            int term,
+            long settled,
+            long replicationMicros,
+            long loggedBytes,
+            @Fixed long era,
+            long index) implements ToServer {}
 
     /**
      * A server's heartbeat.
@@ -50,109 +52,57 @@ public sealed interface ToServer extends Message {
      * @param era the era of its copy's version
      * @param loopDelayMicros how long work has lately waited for the busiest of its replicas' loops
      */
+    @Kind(2)
     record Alive(
-            long cluster,
+            @Fixed long cluster,
             long version,
-            long run,
+            @Fixed long run,
             boolean takesReplicas,
             List<Integer> fitToLead,
             boolean takesProcesses,
             int load,
             Heap.Level heap,
             List<Integer> forkedGroups,
-            long era,
+            @Fixed long era,
             Room room,
             int loopDelayMicros)
-            implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(2)
-                    .writeLong(cluster)
-                    .writeVarint(version)
-                    .writeLong(run)
-                    .writeBoolean(takesReplicas)
-                    .writeInts(fitToLead)
-                    .writeBoolean(takesProcesses)
-                    .writeVarint(load)
-                    .writeEnum(heap)
-                    .writeInts(forkedGroups)
-                    .writeLong(era);
-            room.write(out);
-            out.writeVarint(loopDelayMicros);
-        }
-    }
+            implements ToServer {}
 
     /** Asks for a server's copy of the directory, less what the sender's revision of the shares has. */
-    record AskDirectory(long knownRevision) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(3).writeVarint(knownRevision);
-        }
-    }
+    @Kind(3)
+    record AskDirectory(long knownRevision) implements ToServer {}
 
     /** Answers {@code AskDirectory}. */
-    record DirectoryUpdate(Slice update) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(4).writeSlice(update);
-        }
-    }
+    @Kind(4)
+    record DirectoryUpdate(Slice update) implements ToServer {}
 
     /** Says, at each tick, that a store's disk has no room for more history, as it has the last copy of what a consumer has yet to read. */
-    record HistoryFull() implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(170);
-        }
-    }
+    @Kind(170)
+    record HistoryFull() implements ToServer {}
 
     /** Says that a large {@code DirectoryUpdate} is on its way, so that no other server is asked for one too. */
-    record DirectoryComing() implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(30);
-        }
-    }
+    @Kind(30)
+    record DirectoryComing() implements ToServer {}
 
     /**
      * Says that the directory's leader has applied a command.
      *
      * @param update the directory after the command, or nothing if the sender of the command had that version
      */
-    record Decided(long request, @Nullable Problem refusal, Slice update) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(5).writeLong(request).writeBoolean(refusal != null);
-            if (refusal != null) {
-                refusal.write(out);
-            }
-            out.writeSlice(update);
-        }
-    }
+    @Kind(5)
+    record Decided(@Fixed long request, @Nullable Problem refusal, Slice update) implements ToServer {}
 
     /** Answers the directory's command {@code ReadChronicle}, in place of {@link Decided}. */
-    record Chronicled(long request, Chronicle chronicle) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            chronicle.write(out.writeByte(160).writeLong(request));
-        }
-    }
+    @Kind(160)
+    record Chronicled(@Fixed long request, Chronicle chronicle) implements ToServer {}
 
     /** Asks a server what it is doing. */
-    record AskReport(long request) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(6).writeLong(request);
-        }
-    }
+    @Kind(6)
+    record AskReport(@Fixed long request) implements ToServer {}
 
     /** Answers {@code AskReport}. It is JSON, so that releases that report different things can run side by side. */
-    record Report(long request, String json) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(7).writeLong(request).writeString(json);
-        }
-    }
+    @Kind(7)
+    record Report(@Fixed long request, String json) implements ToServer {}
 
     /**
      * Goes with each heartbeat, for {@link Paths}. Both lists are empty as a rule.
@@ -160,89 +110,50 @@ public sealed interface ToServer extends Message {
      * @param unheard the members that the sender has not heard lately
      * @param unheardBy the members who say that of the sender
      */
-    record Gaps(List<Integer> unheard, List<Integer> unheardBy) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(9).writeInts(unheard).writeInts(unheardBy);
-        }
-    }
+    @Kind(9)
+    record Gaps(List<Integer> unheard, List<Integer> unheardBy) implements ToServer {}
 
     /**
      * Asks the receiver to pass a parcel on to a server that the sender cannot reach.
      *
      * @param ahead whether the parcel's order does not matter, so that it need not wait behind large ones
      */
-    record Forward(Mailbox to, boolean ahead, Slice parcel) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            writeMailbox(to, out.writeByte(10)).writeBoolean(ahead).writeSlice(parcel);
-        }
-    }
+    @Kind(10)
+    record Forward(Mailbox to, boolean ahead, Slice parcel) implements ToServer {}
 
     /** Tells the sender of a large {@link Forward} that its parcel is still on the second half of its way. */
-    record Forwarding(Mailbox to) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            writeMailbox(to, out.writeByte(31));
-        }
-    }
+    @Kind(31)
+    record Forwarding(Mailbox to) implements ToServer {}
 
     /** Times a round trip from a store, and tells what such round trips have shown of that store, or 0. */
-    record Ping(long sentAtMicros, long latencyMicros) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(90).writeLong(sentAtMicros).writeVarint(latencyMicros);
-        }
-    }
+    @Kind(90)
+    record Ping(@Fixed long sentAtMicros, long latencyMicros) implements ToServer {}
 
-    record Pong(long sentAtMicros) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(91).writeLong(sentAtMicros);
-        }
-    }
+    @Kind(91)
+    record Pong(@Fixed long sentAtMicros) implements ToServer {}
 
     /** Asks a server how far the groups that it leads have committed. */
-    record AskCommitted(long request) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(52).writeVarint(request);
-        }
-    }
+    @Kind(52)
+    record AskCommitted(long request) implements ToServer {}
 
     /** Asks a server whether it still follows the sender in a group. If so, it answers with {@code Committed}. */
-    record AskFollower(long request, int group) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(200).writeVarint(request).writeVarint(group);
-        }
-    }
+    @Kind(200)
+    record AskFollower(long request, int group) implements ToServer {}
 
     /** Answers {@code AskCommitted}, for one group. */
-    record Committed(long request, int group, long index) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(53).writeVarint(request).writeVarint(group).writeVarint(index);
-        }
-    }
+    @Kind(53)
+    record Committed(long request, int group, long index) implements ToServer {}
 
     /** Answers {@code ToGroup.Delete}. */
-    record Dropped(int share) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(20).writeVarint(share);
-        }
-    }
+    @Kind(20)
+    record Dropped(int share) implements ToServer {}
 
     /** Answers {@code ToGroup.NoteDeletion} and {@code ToGroup.Vouch}. */
-    record Agreed(long request) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(21).writeLong(request);
-        }
-    }
+    @Kind(21)
+    record Agreed(@Fixed long request) implements ToServer {}
 
     /** A store's word that its log had synced so many flushes by that cluster time. */
+    @Kind(50)
     record Flushed(long flushes, long time) implements ToServer {
         public static final Flushed NEVER = new Flushed(0, 0);
 
@@ -253,90 +164,47 @@ public sealed interface ToServer extends Message {
         public void writeFields(ByteWriter out) {
             out.writeVarint(flushes).writeVarint(time);
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            writeFields(out.writeByte(50));
-        }
     }
 
     /** Asks for the last {@code Flushed} that was heard from the sender, which has just started. */
-    record AskRemembered(long run) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(55).writeLong(run);
-        }
-    }
+    @Kind(55)
+    record AskRemembered(@Fixed long run) implements ToServer {}
 
     /** Answers an {@code AskRemembered}. */
-    record Remembered(long run, Flushed last) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            last.writeFields(out.writeByte(51).writeLong(run));
-        }
-    }
+    @Kind(51)
+    record Remembered(@Fixed long run, Flushed last) implements ToServer {}
 
     /** Tells a replica of group 0 that a fresh read has lacked a version which a process has seen. */
-    record DirectoryLost() implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(58);
-        }
-    }
+    @Kind(58)
+    record DirectoryLost() implements ToServer {}
 
     /** Answers {@code ToGroup.AskKept}: the group has those commits, or an operator has given them up. */
-    record Kept(Progress asked, Progress present) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            asked.write(out.writeByte(57));
-            present.write(out);
-        }
-    }
+    @Kind(57)
+    record Kept(Progress asked, Progress present) implements ToServer {}
 
     /** Tells a server of a history that has parted from its own: the sender's, or the one that has stopped the sender. */
-    record OtherHistory(History history) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            history.write(out.writeByte(40));
-        }
-    }
+    @Kind(40)
+    record OtherHistory(History history) implements ToServer {}
 
     /** Tells a store a time, and asks for the highest that it has been told. The answer is {@code ToLane.TimeKept}. */
-    record AskTime(int lane, long round, long time) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(70).writeVarint(lane).writeVarint(round).writeVarint(time);
-        }
-    }
+    @Kind(70)
+    record AskTime(int lane, long round, long time) implements ToServer {}
 
     /**
      * A question for a store that the lane does not reach. Each store on the way passes it to the next.
      *
      * @param way distinct servers, from the lane's to the one that is asked
      */
-    record AskTimeVia(List<Integer> way, AskTime ask) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(74).writeInts(way);
-            out.writeVarint(ask.lane()).writeVarint(ask.round()).writeVarint(ask.time());
-        }
-    }
+    @Kind(74)
+    record AskTimeVia(List<Integer> way, AskTime ask) implements ToServer {}
 
     /** The answer to {@link AskTimeVia}, on its way back. */
-    record PassTimeKept(int lane, ToLane.TimeKeptVia answer) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            answer.writeFields(out.writeByte(75).writeVarint(lane));
-        }
-    }
+    @Kind(75)
+    record PassTimeKept(int lane, ToLane.TimeKeptVia answer) implements ToServer {}
 
     /** A store that has started, and may have forgotten times, asks another for its own. */
-    record AskShowTime(long run) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(71).writeLong(run);
-        }
-    }
+    @Kind(71)
+    record AskShowTime(@Fixed long run) implements ToServer {}
 
     /**
      * Answers {@code AskShowTime}.
@@ -344,112 +212,29 @@ public sealed interface ToServer extends Message {
      * @param countsIn as in {@code ToLane.TimeKept}, or {@link #NO_VERSION}
      * @param isBlank whether it has started with no saved time
      */
-    record TimeShown(long run, long time, int countsIn, boolean isBlank) implements ToServer {
+    @Kind(72)
+    record TimeShown(@Fixed long run, long time, int countsIn, boolean isBlank) implements ToServer {
         public static final int NO_VERSION = Integer.MAX_VALUE;
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(72)
-                    .writeLong(run)
-                    .writeVarint(time)
-                    .writeVarint(countsIn)
-                    .writeBoolean(isBlank);
-        }
     }
 
     /** Answers {@code ToGroup.AskHighestTime}. No commit, proposal or closed time of the group lay above the time when the question came. */
-    record HighestTime(long request, int group, long time) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(73).writeLong(request).writeVarint(group).writeVarint(time);
-        }
-    }
+    @Kind(73)
+    record HighestTime(@Fixed long request, int group, long time) implements ToServer {}
 
     /** Tells a server what a group's leader knows of the holders of some leases. The answer is {@code ToGroup.Silences}. */
-    record AskSilences(int group, long poll, List<HolderSilence> known) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(150).writeVarint(group).writeLong(poll).writeList(known, HolderSilence::write);
-        }
-    }
+    @Kind(150)
+    record AskSilences(int group, @Fixed long poll, List<HolderSilence> known) implements ToServer {}
 
     /** Passes on the revocations that the sender enforces, and that its copy of the directory lacks. */
-    record Revoked(List<HeldRevocation> held) implements ToServer {
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(190).writeList(held, HeldRevocation::write);
-        }
-    }
+    @Kind(190)
+    record Revoked(List<HeldRevocation> held) implements ToServer {}
 
-    private static ByteWriter writeMailbox(Mailbox mailbox, ByteWriter out) {
-        return out.writeVarint(mailbox.server()).writeEnum(mailbox.kind()).writeVarint(mailbox.number());
-    }
-
-    private static Mailbox readMailbox(ByteReader in) {
-        return new Mailbox(in.readInt(), in.readEnum(Mailbox.Kind.values()), in.readInt());
+    @Override
+    default void write(ByteWriter out) {
+        ToServerCodec.write(this, out);
     }
 
     static ToServer read(ByteReader in) {
-        int kind = in.readByte();
-        return switch (kind) {
-            case 1 ->
-                new Leading(
-                        in.readInt(),
-                        in.readInt(),
-                        in.readVarint(),
-                        in.readVarint(),
-                        in.readVarint(),
-                        in.readLong(),
-                        in.readVarint());
-            case 2 ->
-                new Alive(
-                        in.readLong(),
-                        in.readVarint(),
-                        in.readLong(),
-                        in.readBoolean(),
-                        in.readList(ByteReader::readInt),
-                        in.readBoolean(),
-                        in.readInt(),
-                        in.readEnum(Heap.Level.values()),
-                        in.readList(ByteReader::readInt),
-                        in.readLong(),
-                        Room.read(in),
-                        in.readInt());
-            case 150 -> new AskSilences(in.readInt(), in.readLong(), in.readList(HolderSilence::read));
-            case 3 -> new AskDirectory(in.readVarint());
-            case 4 -> new DirectoryUpdate(in.readSlice());
-            case 160 -> new Chronicled(in.readLong(), Chronicle.read(in));
-            case 5 -> new Decided(in.readLong(), in.readBoolean() ? Problem.read(in) : null, in.readSlice());
-            case 6 -> new AskReport(in.readLong());
-            case 7 -> new Report(in.readLong(), in.readString());
-            case 9 -> new Gaps(in.readList(ByteReader::readInt), in.readList(ByteReader::readInt));
-            case 10 -> new Forward(readMailbox(in), in.readBoolean(), in.readSlice());
-            case 20 -> new Dropped(in.readInt());
-            case 21 -> new Agreed(in.readLong());
-            case 190 -> new Revoked(in.readList(HeldRevocation::read));
-            case 170 -> new HistoryFull();
-            case 30 -> new DirectoryComing();
-            case 31 -> new Forwarding(readMailbox(in));
-            case 40 -> new OtherHistory(History.read(in));
-            case 50 -> Flushed.readFields(in);
-            case 51 -> new Remembered(in.readLong(), Flushed.readFields(in));
-            case 90 -> new Ping(in.readLong(), in.readVarint());
-            case 91 -> new Pong(in.readLong());
-            case 52 -> new AskCommitted(in.readVarint());
-            case 200 -> new AskFollower(in.readVarint(), in.readInt());
-            case 53 -> new Committed(in.readVarint(), in.readInt(), in.readVarint());
-            case 55 -> new AskRemembered(in.readLong());
-            case 58 -> new DirectoryLost();
-            case 57 -> new Kept(Progress.read(in), Progress.read(in));
-            case 70 -> new AskTime(in.readInt(), in.readVarint(), in.readVarint());
-            case 71 -> new AskShowTime(in.readLong());
-            case 72 -> new TimeShown(in.readLong(), in.readVarint(), in.readInt(), in.readBoolean());
-            case 73 -> new HighestTime(in.readLong(), in.readInt(), in.readVarint());
-            case 74 ->
-                new AskTimeVia(
-                        in.readList(ByteReader::readInt), new AskTime(in.readInt(), in.readVarint(), in.readVarint()));
-            case 75 -> new PassTimeKept(in.readInt(), ToLane.TimeKeptVia.readFields(in));
-            default -> throw new MalformedException("unknown kind of message to a server: " + kind);
-        };
+        return ToServerCodec.read(in);
     }
 }

@@ -73,6 +73,13 @@ public sealed interface Vote {
         }
     }
 
+    default void writeWithFound(ByteWriter out) {
+        write(out);
+        if (this instanceof No no) {
+            no.denial().writeFound(out);
+        }
+    }
+
     /** Reads a vote for a gateway, which alone is told what a failed guard has met. */
     static Vote readWithFound(ByteReader in) {
         Vote vote = read(in);

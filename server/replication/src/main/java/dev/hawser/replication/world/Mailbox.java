@@ -1,5 +1,7 @@
 package dev.hawser.replication.world;
 
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /** Where a message between servers goes: one part of one server. */
@@ -35,5 +37,13 @@ public record Mailbox(int server, Kind kind, int number) {
     /** Returns the mailbox of a server as a whole. */
     public static Mailbox ofServer(int server) {
         return new Mailbox(server, Kind.SERVER, 0);
+    }
+
+    public void write(ByteWriter out) {
+        out.writeVarint(server).writeEnum(kind).writeVarint(number);
+    }
+
+    public static Mailbox read(ByteReader in) {
+        return new Mailbox(in.readInt(), in.readEnum(Kind.values()), in.readInt());
     }
 }

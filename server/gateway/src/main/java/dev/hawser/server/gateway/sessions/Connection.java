@@ -142,7 +142,7 @@ final class Connection implements Link.Listener {
                 }
                 ByteReader.require(++messagesOfPacket <= MAX_MESSAGES_PER_PACKET, "a packet has too many messages");
                 int start = in.position();
-                ToGateway message = ToGateway.read(in, Attempt::readChecked);
+                ToGateway message = ToGateway.read(in);
                 take(message, in.position() - start - 1);
                 int cost = session == null || closed ? 0 : session.extraItemsOf(message);
                 throttle.charge(cost);

@@ -43,7 +43,7 @@ public final class TurnIfDenied {
         }
         isWithAttempt = true;
         return new ToGroup.ValidateOrQueue(
-                validate, ask.request(), Math.min(ask.leaseMicros(), limitMicros), limitMicros, ask.patienceMicros());
+                validate, ask.turn(), Math.min(ask.leaseMicros(), limitMicros), limitMicros, ask.patienceMicros());
     }
 
     /** Hears that the process has been told of a denial, so long after the attempt came. */
@@ -60,7 +60,7 @@ public final class TurnIfDenied {
                         .toList();
         long patienceMicros = Math.max(0, ask.patienceMicros() - tookMicros);
         var turn = new ToGateway.AskTurn(
-                ask.id(), ask.request(), rank, ask.leaseMicros(), 0, patienceMicros, submit.label(), claims);
+                ask.id(), ask.turn(), rank, ask.leaseMicros(), 0, patienceMicros, submit.label(), claims);
         turns.ask(taker, turn, bytes, isWithAttempt);
     }
 

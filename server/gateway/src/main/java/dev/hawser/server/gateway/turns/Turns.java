@@ -112,7 +112,7 @@ public final class Turns {
                 || ask.longMicros() > limitMicros
                 || isWaived(ask)
                 || !queue(taker, ask, bytes, rank, asReader, leaderHasIt)) {
-            taker.caller.send(new TurnGranted(ask.id(), ask.request(), rank, limitMicros));
+            taker.caller.send(new TurnGranted(ask.id(), ask.turn(), rank, limitMicros));
         }
     }
 
