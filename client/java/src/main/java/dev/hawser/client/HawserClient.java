@@ -25,6 +25,7 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
 import dev.hawser.Watcher;
+import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.connection.Moment;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
@@ -406,6 +407,10 @@ public final class HawserClient implements Hawser {
             }
         }
         return outcome;
+    }
+
+    public TransactionIds ids() {
+        return engine.ids;
     }
 
     @Override

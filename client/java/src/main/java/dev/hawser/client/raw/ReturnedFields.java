@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ public final class ReturnedFields implements UpdateResult {
                 results.get(i).fields = byOrdinal.get(i);
             }
         }
+    }
+
+    /** Returns the fields as an object. They must be known. */
+    public byte[] encoded() {
+        return Objects.requireNonNull(fields);
     }
 
     @Override

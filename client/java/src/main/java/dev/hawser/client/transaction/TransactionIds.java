@@ -44,6 +44,7 @@ public final class TransactionIds {
     private volatile Acknowledgements acknowledgements = new Acknowledgements(0, 0);
     private volatile long loggedTime;
 
+    private @Nullable TxId takenOver;
     private long nextOriginAtMicros = Long.MIN_VALUE;
 
     /** The logged time is no older than this moment. It is null until the first welcome. */
@@ -106,6 +107,17 @@ public final class TransactionIds {
         return toPublic(id);
     }
 
+    /** Gives up an unused id, for another connection of this process to {@link #takeOver}. */
+    public synchronized void giveAway(TransactionId id) {
+        unused.remove(toKernel(id));
+    }
+
+    /** Lets the next call use an id without adopting it. The caller vouches that it was given away, and that nobody else has taken it over. */
+    public synchronized void takeOver(TransactionId id) {
+        takenOver = toKernel(id);
+        remember(unused, takenOver, MAX_UNUSED);
+    }
+
     /** Returns a number that is as unlikely to be another process's as an origin is. */
     public long newToken() {
         return origin.number + tokens.incrementAndGet();
@@ -153,7 +165,7 @@ public final class TransactionIds {
 
     /** Tells whether this process minted the id. No other can use that without adopting it. */
     synchronized boolean isOwn(TxId id) {
-        return ownOrigins.contains(id.origin() | 1);
+        return ownOrigins.contains(id.origin() | 1) || id.equals(takenOver);
     }
 
     /** Spends an id that the application brought. Groups would take a second call's attempts for copies of the first's. */

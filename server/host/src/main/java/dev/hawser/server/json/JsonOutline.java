@@ -18,7 +18,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
 /**
- * Reads JSON into a tree in which each composite "key" and "value" stays text, which only {@link TypedJson} reads. A whole tree can take
+ * Reads JSON into a tree in which each composite "key", "value" and "knows" stays text. A whole tree can take
  * thirty times the room of its text.
  */
 public final class JsonOutline {
@@ -44,6 +44,15 @@ public final class JsonOutline {
     /** Does the same for a text that is itself a key or a value. */
     public static JsonNode parseValue(byte[] json) {
         return parse(json, true);
+    }
+
+    /** Reads a short text as a whole tree. */
+    public static JsonNode parseTree(String json) {
+        try {
+            return JSON.readTree(json);
+        } catch (IOException unreadable) {
+            throw notJson(unreadable);
+        }
     }
 
     private static JsonNode parse(byte[] json, boolean isValue) {
@@ -105,7 +114,7 @@ public final class JsonOutline {
             while (in.nextToken() == JsonToken.FIELD_NAME) {
                 String name = in.currentName();
                 in.nextToken();
-                if (object.replace(name, node(name.equals("key") || name.equals("value"))) != null) {
+                if (object.replace(name, node(name.equals("key") || name.equals("value") || name.equals("knows"))) != null) {
                     throw duplicate(in, name);
                 }
             }

@@ -77,6 +77,10 @@ record Answer(int status, ObjectNode body, List<Supplier<JsonNode>> items) {
             return new Answer(410, object().put("error", message).put("oldestPosition", lost.oldestPosition()));
         } else if (failure instanceof HttpRoom.FullException) {
             return error(429, message);
+        } else if (failure instanceof EntryScan.ChangedException) {
+            return error(409, message);
+        } else if (failure instanceof Removals.UnknownFieldException unknown) {
+            return new Answer(400, object().put("error", message).set("knows", unknown.knows));
         } else if (failure instanceof AccessDeniedException) {
             return error(403, message);
         } else if (failure instanceof NoSuchShareException || failure instanceof ShareDeletedException) {
@@ -88,44 +92,5 @@ record Answer(int status, ObjectNode body, List<Supplier<JsonNode>> items) {
         }
         LOG.error("An HTTP request failed", failure);
         return error(500, "The gateway failed, and its log says why.");
-    }
-
-    static Answer of(Outcome<?> outcome) {
-        ObjectNode body = object().put("id", outcome.id().toString());
-        if (outcome instanceof Outcome.Committed<?> committed) {
-            return ok(body.put("outcome", "committed").put("time", committed.time()));
-        } else if (outcome instanceof Outcome.Aborted<?> aborted) {
-            body.put("outcome", "aborted").put("reason", aborted.reason().name());
-            if (aborted.conflict() != null) {
-                body.put("share", aborted.conflict().share())
-                        .put("key", aborted.conflict().key());
-            }
-            return new Answer(409, body.put("error", "Nothing was written."));
-        } else if (outcome instanceof Outcome.Refused<?> refused) {
-            body.put("outcome", "refused")
-                    .put("reason", refused.reason().name())
-                    .put("error", refused.message());
-            return new Answer(
-                    switch (refused.reason()) {
-                        case INVALID -> 400;
-                        case DENIED -> 403;
-                        case TOO_LARGE -> 413;
-                        case OVERLOADED -> 429;
-                        default -> 503;
-                    },
-                    body.put("retryAfterMillis", refused.retryAfter().toMillis()));
-        }
-        return new Answer(504, body.put("outcome", "unknown").put("error", "It may have committed. Resolve its id."));
-    }
-
-    static Answer of(Resolution resolution) {
-        if (resolution instanceof Resolution.Committed committed) {
-            return ok(object().put("outcome", "committed").put("time", committed.time()));
-        }
-        return ok(object().put(
-                        "outcome",
-                        resolution instanceof Resolution.NothingWritten
-                                ? "nothingWritten"
-                                : resolution instanceof Resolution.Expired ? "expired" : "unknown"));
     }
 }

@@ -7,6 +7,12 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.json.TypedJson;
+import java.util.HexFormat;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,45 +20,90 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A request for a page of entries, among the keys that its kind of collection can have. */
-record EntryScan(KeyRanges keys, int limit, boolean backwards, Function<Selection, CompletableFuture<Found>> fetch) {
-    /** All that a range had at one moment. */
-    record Found(KeyRange range, Pages objects) {}
+/**
+ * A request for a page of entries, among the keys that its kind of collection can have.
+ *
+ * <p>A listing is of the moment of its first extract. Leaders keep no old versions, so each later extract must show that its range has not been
+ * written since.
+ */
+record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
+    private static final int MAX_STARTS = 10;
+
+    /** A time in the share that had the name then. */
+    record Moment(long generation, long time) {
+        static final Moment NOW = new Moment(ToGateway.Fetch.ANY_GENERATION, 0);
+    }
+
+    interface Source {
+        CompletableFuture<Found> fetch(Selection selection, Moment moment);
+    }
+
+    record Found(long generation, Extract extract) {}
 
     record Entry(Key key, Slice object) {}
 
-    record Page(List<Entry> entries, @Nullable Key next) {}
+    /** Where a listing goes on. */
+    record Next(Key key, Moment moment) {
+        private static final Pattern FORM = Pattern.compile("((?:\\p{XDigit}{2})*+)-([0-9]{1,19})-([0-9]{1,19})");
 
-    /** Collections of other kinds lie between the types of a map's keys, and are passed over. */
+        static Next parse(String text) {
+            Matcher parts = FORM.matcher(text);
+            TypedJson.require(parts.matches(), "\"next\" must be what the previous page gave. Begin again without it");
+            return new Next(
+                    Key.wrap(HexFormat.of().parseHex(parts.group(1))),
+                    new Moment(Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3))));
+        }
+
+        @Override
+        public String toString() {
+            return HexFormat.of().formatHex(key.bytes()) + "-" + moment.generation + "-" + moment.time;
+        }
+    }
+
+    record Page(List<Entry> entries, @Nullable Next next) {}
+
+    /** Says that a page can no longer be had as of its listing's moment. */
+    static final class ChangedException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        ChangedException() {
+            super("These entries have changed since the listing began. Drop its pages and begin again,"
+                    + " or read a busy collection in one answer with whole=true.");
+        }
+    }
+
     CompletableFuture<Page> firstPage(@Nullable KeyRange within) {
+        CompletableFuture<Page> page = page(within, Moment.NOW);
+        for (int start = 1; start < MAX_STARTS; start++) {
+            page = page.exceptionallyCompose(failure -> failure.getCause() instanceof ChangedException
+                    ? page(within, Moment.NOW)
+                    : CompletableFuture.failedFuture(failure));
+        }
+        return page;
+    }
+
+    /** An extract may have no entries, as it ends before one in doubt, or since collections of other kinds lie between the types of a map's keys. */
+    CompletableFuture<Page> page(@Nullable KeyRange within, Moment wanted) {
         KeyRange range = narrow(within);
         if (range == null) {
             return CompletableFuture.completedFuture(new Page(List.of(), null));
         }
-        Selection selection = select(range);
-        return fetch.apply(selection).thenCompose(found -> {
-            List<Entry> entries = entriesIn(found.objects);
-            KeyRange after = selection.after(found.range);
-            KeyRange rest = narrow(after);
-            if (!entries.isEmpty()) {
-                return CompletableFuture.completedFuture(
-                        new Page(entries, rest == null ? null : backwards ? rest.to() : rest.from()));
-            } else if (!backwards
-                    && rest != null
-                    && after != null
-                    && rest.from().equals(after.from())) {
-                // It ended before an entry in doubt. The keys before that may be filled while the doubt lasts.
-                return fetch.apply(select(rest)).thenCompose(decided -> firstPage(range));
+        Selection selection = new Selection(range, limit, backwards);
+        return source.fetch(selection, wanted).thenCompose(found -> {
+            Moment moment = wanted.equals(Moment.NOW) ? new Moment(found.generation, found.extract.through()) : wanted;
+            if (!wanted.equals(Moment.NOW) && !found.extract.holdsAt(wanted.time)) {
+                throw new ChangedException();
             }
-            return firstPage(rest);
+            List<Entry> entries = entriesIn(Pages.EMPTY.with(found.extract.objects()));
+            KeyRange rest = narrow(selection.after(found.extract.range()));
+            return entries.isEmpty()
+                    ? page(rest, moment)
+                    : CompletableFuture.completedFuture(new Page(
+                            entries, rest == null ? null : new Next(backwards ? rest.to() : rest.from(), moment)));
         });
     }
 
-    private Selection select(KeyRange range) {
-        return new Selection(range, limit, backwards);
-    }
-
-    private List<Entry> entriesIn(Pages objects) {
+    List<Entry> entriesIn(Pages objects) {
         List<Entry> entries = new ArrayList<>();
         for (KeyRange part : keys.toList()) {
             InOrder.scan(objects, part, (key, object) -> entries.add(new Entry(key, Slice.of(object))));
@@ -64,7 +115,7 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Function<Selectio
     }
 
     /** Returns the least range that has all those of the keys which lie in the given one, or null if none does. */
-    private @Nullable KeyRange narrow(@Nullable KeyRange range) {
+    @Nullable KeyRange narrow(@Nullable KeyRange range) {
         List<KeyRange> parts = range == null ? List.of() : keys.within(range);
         return parts.isEmpty()
                 ? null

@@ -45,6 +45,8 @@ final class EventStream {
         head.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                // Without this, nginx holds events back until its buffer is full.
+                .set("X-Accel-Buffering", "no")
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
         caller.channel().writeAndFlush(head);
         sendPage();

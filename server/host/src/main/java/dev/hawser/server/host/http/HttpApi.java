@@ -69,6 +69,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final Function<Link, Link.Listener> acceptor;
     private final IntConsumer onRequest;
     private final HttpRoom.Claim claim;
+    private final UnusedIds ids;
     private final LongConsumer unread;
     private final BodyDropper dropper = new BodyDropper(channel ->
             respond(channel, Answer.ofFailure(new CompletionException(new HttpRoom.FullException())), false));
@@ -89,6 +90,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
             HttpRoom room,
             LongConsumer unread) {
         claim = room.newClaim();
+        ids = room.ids;
         this.unread = unread;
         this.lane = lane;
         this.acceptor = acceptor;
@@ -140,7 +142,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .thenComposeAsync(
                         connected -> !fits
                                 ? CompletableFuture.<Answer>failedFuture(new HttpRoom.FullException())
-                                : new Routes(hawser, new Caller(channel, claim, unread))
+                                : new Routes(hawser, ids, new Caller(channel, claim, unread))
                                         .answer(
                                                 route,
                                                 body == null
@@ -161,7 +163,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     private static Answer refusal(Throwable failure) {
         return failure.getCause() instanceof AccessDeniedException denied
                 ? Answer.error(401, denied.getMessage() + " Send it as 'Authorization: Bearer TOKEN'.")
-                : Answer.error(503, "This gateway cannot serve now. Nothing was done, so try another.");
+                : Answer.error(503, "This gateway cannot serve now. Send the request to another, unchanged.");
     }
 
     /** A proxy may send the requests of several callers over one connection. A session also ends when its token expires or is revoked. */
@@ -216,6 +218,9 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
         if (status == HttpResponseStatus.UNAUTHORIZED.code()) {
             response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        } else if (status == HttpResponseStatus.TOO_MANY_REQUESTS.code()
+                || status == HttpResponseStatus.SERVICE_UNAVAILABLE.code()) {
+            response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
         }
         return response;
     }

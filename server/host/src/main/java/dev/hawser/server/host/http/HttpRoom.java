@@ -27,12 +27,14 @@ public final class HttpRoom {
 
     private final MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
 
+    final UnusedIds ids = new UnusedIds();
+
     /** Says that a request does not fit beside the others. */
     static final class FullException extends RuntimeException {
         private static final long serialVersionUID = 1;
 
         FullException() {
-            super("This gateway has too many large requests under way. Nothing was done, so try again.");
+            super("This gateway has too many large requests under way. Send this one again, unchanged.");
         }
     }
 

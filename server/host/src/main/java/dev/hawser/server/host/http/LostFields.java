@@ -1,171 +1,114 @@
 package dev.hawser.server.host.http;
 
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the stored fields that a request's values would drop. A script declares no types, so a field is kept only if each new record in its
- * place names it, or if the request carries it on unchanged, as in a move. A record that goes as a whole, with none in its place, loses nothing.
- */
+/** Finds the fields of a stored object that its successor lacks, and that the write does not know. A null holds nothing to lose. */
 final class LostFields {
-    private final List<byte[]> sent;
-    private @Nullable PartList sentFields;
+    private static final Slice NOTHING = Slice.of(Fields.NONE);
+    private static final Comparator<Slice> BY_BYTES = (a, b) -> Arrays.compareUnsigned(
+            a.array(), a.offset(), a.offset() + a.length(), b.array(), b.offset(), b.offset() + b.length());
 
-    LostFields(List<byte[]> sent) {
-        this.sent = sent;
+    private final List<String> path = new ArrayList<>();
+    private final List<List<String>> lost = new ArrayList<>();
+    private final int limit;
+
+    private LostFields(int limit) {
+        this.limit = limit;
     }
 
-    /** Returns the name of a field that would be lost if the object replaced the stored one, or null if there is none. */
-    @Nullable
-    String firstOf(byte[] stored, byte[] object) {
-        PartList old = valuesOf(List.of(stored));
-        PartList fresh = valuesOf(List.of(object));
-        PartList unnamed = PartList.ofFieldsIn(old.array());
-        findUnnamed(old, fresh, 0, unnamed);
-        if (unnamed.size() == 0) {
-            return null;
-        }
-        PartList before = allFieldsIn(old);
-        PartList after = allFieldsIn(fresh);
-        for (int i = 0; i < unnamed.size(); i++) {
-            int left = after.count(unnamed, i);
-            if (left < before.count(unnamed, i) && sentFields().count(unnamed, i) == left) {
-                return Values.text(unnamed.name(i));
-            }
-        }
-        return null;
+    /** Returns the paths of the first so many. */
+    static List<List<String>> of(byte[] stored, byte @Nullable [] successor, FieldNames known, int limit) {
+        var search = new LostFields(limit);
+        search.inValue(valueOf(stored), successor == null ? NOTHING : valueOf(successor), known, 0);
+        return search.lost;
     }
 
-    static boolean isRecord(byte[] object) {
-        return Fields.find(object, "") == null;
+    private static Slice valueOf(byte[] object) {
+        Slice plain = Fields.find(object, "");
+        return plain != null ? plain : Slice.of(Tag.RECORD.with(object));
     }
 
-    /** Tells whether there is a record below the object's own fields. */
-    static boolean hasNestedRecord(byte[] object) {
-        PartList level = new Level(valuesOf(List.of(object))).below();
-        for (int depth = 0; level.size() > 0 && depth < TypedJson.MAX_DEPTH; depth++) {
-            var parts = new Level(level);
-            if (parts.records > 0) {
-                return true;
-            }
-            level = parts.below();
-        }
-        return false;
-    }
-
-    private static void findUnnamed(PartList stored, PartList fresh, int depth, PartList unnamed) {
-        if (stored.size() == 0 || fresh.size() == 0 || depth == TypedJson.MAX_DEPTH) {
+    private void inValue(Slice stored, Slice fresh, FieldNames known, int depth) {
+        if (!hasParts(stored) || depth > TypedJson.MAX_DEPTH || Values.same(stored, fresh)) {
             return;
         }
-        var before = new Level(stored.sort().without(fresh.sort()));
-        var after = new Level(fresh.without(stored));
-        before.fields.sort();
-        after.fields.sort();
-        for (int next = 0; next < before.fields.size(); ) {
-            Slice name = before.fields.name(next);
-            PartList fields = before.fields.named(name);
-            PartList successors = after.fields.named(name);
-            if (successors.size() < after.records) {
-                unnamed.addAll(fields.without(successors), value -> !Tag.NULL.marks(value));
+        Tag tag = Tag.of(stored);
+        Slice successors = tag.marks(fresh) ? tag.payload(fresh) : NOTHING;
+        try {
+            if (tag == Tag.RECORD) {
+                inRecord(tag.payload(stored).reader(), successors.reader(), known, depth + 1);
+            } else {
+                inElements(tag.payload(stored), successors, known, depth + 1);
             }
-            findUnnamed(fields.values(), successors.values(), depth + 1, unnamed);
-            next += fields.size();
+        } catch (MalformedException unreadable) {
+            // No program can read a field in there.
         }
-        findUnnamed(before.elements, after.elements, depth + 1, unnamed);
     }
 
-    private synchronized PartList sentFields() {
-        if (sentFields == null) {
-            sentFields = allFieldsIn(valuesOf(sent));
+    private void inRecord(ByteReader stored, ByteReader fresh, FieldNames known, int depth) {
+        Slice freshName = null;
+        Slice freshValue = NOTHING;
+        while (stored.hasMore() && lost.size() < limit) {
+            Slice name = stored.readSlice();
+            Slice value = stored.readSlice();
+            while ((freshName == null || BY_BYTES.compare(freshName, name) < 0) && fresh.hasMore()) {
+                freshName = fresh.readSlice();
+                freshValue = fresh.readSlice();
+            }
+            boolean isKept = freshName != null && Values.same(freshName, name);
+            String text = Values.text(name);
+            path.add(text);
+            if (!isKept && !known.has(text) && !Tag.NULL.marks(value) && !lost.contains(path)) {
+                lost.add(List.copyOf(path));
+            }
+            inValue(value, isKept ? freshValue : NOTHING, known.inside(text), depth);
+            path.remove(path.size() - 1);
         }
-        return sentFields;
     }
 
-    /** Returns the fields at every depth, sorted. */
-    private static PartList allFieldsIn(PartList values) {
-        PartList all = PartList.ofFieldsIn(values.array());
-        PartList level = values;
-        for (int depth = 0; level.size() > 0 && depth < TypedJson.MAX_DEPTH; depth++) {
-            var parts = new Level(level);
-            all.addAll(parts.fields, value -> true);
-            level = parts.below();
+    /** Each equal copy excuses one element. If as many of the rest go as come, they are taken for edits of each other, in their order. */
+    private void inElements(Slice stored, Slice fresh, FieldNames known, int depth) {
+        List<Slice> gone = without(stored, fresh);
+        List<Slice> come = without(fresh, stored);
+        for (int i = 0; i < gone.size() && lost.size() < limit; i++) {
+            inValue(gone.get(i), gone.size() == come.size() ? come.get(i) : NOTHING, known, depth);
         }
-        return all.sort();
     }
 
-    private static PartList valuesOf(List<byte[]> objects) {
-        var out = new ByteWriter(
-                objects.stream().mapToInt(object -> object.length + Long.BYTES).sum());
-        for (byte[] object : objects) {
-            Slice plain = Fields.find(object, "");
-            out.writeSlice(plain != null ? plain : Slice.of(Tag.RECORD.with(object)));
+    private static List<Slice> without(Slice elements, Slice others) {
+        Map<Slice, Integer> copies = new TreeMap<>(BY_BYTES);
+        for (ByteReader in = others.reader(); in.hasMore(); ) {
+            Slice other = in.readSlice();
+            if (hasParts(other)) {
+                copies.merge(other, 1, Integer::sum);
+            }
         }
-        PartList values = PartList.ofValuesIn(out.array());
-        for (ByteReader in = out.toSlice().reader(); in.hasMore(); in.skipBytes()) {
-            values.add(in.position());
+        List<Slice> rest = new ArrayList<>();
+        for (ByteReader in = elements.reader(); in.hasMore(); ) {
+            Slice element = in.readSlice();
+            Integer left = hasParts(element) ? copies.computeIfPresent(element, (same, count) -> count - 1) : null;
+            if (hasParts(element) && (left == null || left < 0)) {
+                rest.add(element);
+            }
         }
-        return values;
+        return rest;
     }
 
-    /** The parts of all values that stand in one place, such as the elements of a list. */
-    private static final class Level {
-        final PartList fields;
-        final PartList elements;
-        int records;
-
-        Level(PartList values) {
-            fields = PartList.ofFieldsIn(values.array());
-            elements = PartList.ofValuesIn(values.array());
-            for (int i = 0; i < values.size(); i++) {
-                Slice value = values.value(i);
-                records += Tag.RECORD.marks(value) ? 1 : 0;
-                if (hasParts(value) && isReadable(value)) {
-                    add(Tag.of(value), value);
-                }
-            }
-        }
-
-        private void add(Tag tag, Slice value) {
-            for (ByteReader in = tag.payload(value).reader(); in.hasMore(); ) {
-                int offset = in.position();
-                Slice part = in.readSlice();
-                if (tag == Tag.RECORD) {
-                    fields.add(offset);
-                    in.skipBytes();
-                } else if (hasParts(part)) {
-                    elements.add(offset);
-                }
-            }
-        }
-
-        /** No program can read a field in a value that is not. */
-        private static boolean isReadable(Slice value) {
-            Tag tag = Tag.of(value);
-            int parts = 0;
-            try {
-                for (ByteReader in = tag.payload(value).reader(); in.hasMore(); in.skipBytes()) {
-                    parts++;
-                }
-            } catch (MalformedException unreadable) {
-                return false;
-            }
-            return tag == Tag.LIST || tag == Tag.SET || parts % 2 == 0;
-        }
-
-        private static boolean hasParts(Slice value) {
-            return Tag.RECORD.marks(value) || Tag.LIST.marks(value) || Tag.SET.marks(value) || Tag.MAP.marks(value);
-        }
-
-        PartList below() {
-            return fields.values().addAll(elements, value -> true);
-        }
+    private static boolean hasParts(Slice value) {
+        return value.length() > 1
+                && (Tag.RECORD.marks(value) || Tag.LIST.marks(value) || Tag.SET.marks(value) || Tag.MAP.marks(value));
     }
 }

@@ -41,13 +41,13 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
 
     static final TypedJson VALUES = new TypedJson(Reference::generation);
 
-    private static final int MAX_LIST_BYTES = 8 << 20;
+    private static final int MAX_WHOLE_BYTES = 8 << 20;
 
     CompletableFuture<Answer> entry(Arguments query) {
         query.only("share", "collection", "kind", "key", "keyJson");
         String share = query.text("share");
         Key key = keyOf(query, query.typed("key"));
-        return fetch(share, Selection.of(key)).thenApply(fetched -> {
+        return fetch(share, Selection.of(key), EntryScan.Moment.NOW).thenApply(fetched -> {
             requireKeyType(share, fetched.extract());
             byte[] object = pagesOf(fetched).get(key);
             return object == null
@@ -61,31 +61,39 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     }
 
     CompletableFuture<Answer> entries(Arguments query) {
-        query.only("share", "collection", "kind", "from", "fromJson", "to", "toJson", "limit", "backwards", "next");
+        query.only("share", "collection", "kind", "from", "fromJson", "to", "toJson", "limit", "backwards", "next", "whole");
         String share = query.text("share");
         CollectionKey list = CollectionKey.of(query.text("collection"), CollectionKind.LIST);
         String kind = query.choice("kind", "map", "set", "counter", "queue", "list");
         if (kind.equals("list")) {
-            query.only("share", "collection", "kind");
-            return list(share, Selection.of(list.range()))
+            query.only("share", "collection", "kind", "whole");
+            return whole(share, Selection.of(list.range()), false)
                     .thenApplyAsync(pages -> page(share, entriesIn(pages), null), claim);
         }
         String limit = query.text("limit", "1000");
         TypedJson.require(limit.matches("[1-9][0-9]{0,8}"), "\"limit\" must be a number from 1 to 999999999");
         boolean backwards = query.choice("backwards", "false", "true").equals("true");
-        KeyRange range = rangeOf(query, list.namesakes(), backwards);
+        EntryScan.Next next = query.has("next") ? EntryScan.Next.parse(query.text("next")) : null;
+        KeyRange range = rangeOf(query, list.namesakes(), backwards, next);
         boolean isTyped = query.typed("from") != null || query.typed("to") != null;
         var scan = new EntryScan(
                 keysOf(list.name(), kind),
                 Integer.parseInt(limit),
                 backwards,
-                selection -> fetch(share, selection).thenApply(fetched -> {
+                (selection, moment) -> fetch(share, selection, moment).thenApply(fetched -> {
                     if (isTyped) {
                         requireKeyType(share, fetched.extract());
                     }
-                    return new EntryScan.Found(fetched.extract().range(), pagesOf(fetched));
+                    return new EntryScan.Found(fetched.generation(), fetched.extract());
                 }));
-        return scan.firstPage(range).thenApply(found -> page(share, found.entries(), found.next()));
+        KeyRange all = scan.narrow(range);
+        if (query.choice("whole", "false", "true").equals("true") && all != null) {
+            TypedJson.require(!query.has("limit") && next == null, "\"whole\" takes no \"limit\" and no \"next\"");
+            return whole(share, Selection.of(all), isTyped)
+                    .thenApplyAsync(pages -> page(share, scan.entriesIn(pages), null), claim);
+        }
+        return (next == null ? scan.firstPage(range) : scan.page(range, next.moment()))
+                .thenApply(found -> page(share, found.entries(), found.next()));
     }
 
     private static KeyRanges keysOf(String name, String kind) {
@@ -132,7 +140,7 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     }
 
     /** Only a bound tells the type of the keys. Without one, the range has all collections of the name. */
-    private static @Nullable KeyRange rangeOf(Arguments query, KeyRange namesakes, boolean backwards) {
+    private static @Nullable KeyRange rangeOf(Arguments query, KeyRange namesakes, boolean backwards, EntryScan.@Nullable Next resumed) {
         Key from = boundOf(query, "from");
         Key to = boundOf(query, "to");
         Key bound = from != null ? from : to;
@@ -142,8 +150,8 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         TypedJson.require(to == null || all.contains(to), "\"from\" and \"to\" must be of one type");
         from = from == null ? all.from() : from;
         to = to == null ? all.to() : to;
-        if (query.has("next")) {
-            Key next = Key.wrap(HexFormat.of().parseHex(query.text("next")));
+        if (resumed != null) {
+            Key next = resumed.key();
             TypedJson.require(from.compareTo(next) <= 0 && next.compareTo(to) <= 0, "\"next\" is from another request");
             from = backwards ? from : next;
             to = backwards ? next : to;
@@ -162,9 +170,12 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                 JsonEntry.ofPlace(key == null ? place : place.set("key", key)).key());
     }
 
-    /** A list's order and its values lie apart, so all its pages must hold at one time. */
-    private CompletableFuture<Pages> list(String name, Selection whole) {
-        return fetch(name, whole).thenCompose(first -> {
+    /** Asks for all extracts together until they hold at one time. A list is always read so, as its order and its values lie apart. */
+    private CompletableFuture<Pages> whole(String name, Selection whole, boolean isTyped) {
+        return fetch(name, whole, EntryScan.Moment.NOW).thenCompose(first -> {
+            if (isTyped) {
+                requireKeyType(name, first.extract());
+            }
             if (whole.after(first.extract().range()) == null) {
                 return CompletableFuture.completedFuture(pagesOf(first));
             }
@@ -176,17 +187,17 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                     })
                     .limitedBy(bytes -> {
                         TypedJson.require(
-                                bytes <= MAX_LIST_BYTES, "a list of more than 8 MiB cannot be read over HTTP");
+                                bytes <= MAX_WHOLE_BYTES, "more than 8 MiB cannot be read whole over HTTP");
                         claim.hold(bytes + Extract.FULL_BYTES);
                     })
                     .start(claim);
         });
     }
 
-    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection) {
+    private CompletableFuture<ToProcess.Fetched> fetch(String share, Selection selection, EntryScan.Moment moment) {
         return hawser.feeds()
                 .fetcher()
-                .fetch(share, ToGateway.Fetch.ANY_GENERATION, 0, true, selection)
+                .fetch(share, moment.generation(), moment.time(), true, selection)
                 .thenCompose(fetched -> {
                     claim.hold(fetched.extract().objects().length());
                     return CompletableFuture.supplyAsync(() -> fetched, claim);
@@ -208,13 +219,13 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         return JsonEntry.toJson(share, key, object, VALUES).put("version", ObjectVersions.of(object));
     }
 
-    private Answer page(String share, List<EntryScan.Entry> entries, @Nullable Key next) {
+    private Answer page(String share, List<EntryScan.Entry> entries, EntryScan.@Nullable Next next) {
         claim.hold(entries.stream()
                 .mapToLong(entry -> entry.key().length() + entry.object().length() + BYTES_PER_ITEM)
                 .sum());
         Answer page =
                 Answer.listing("entries", entries, entry -> toJson(share, entry.key(), Values.copy(entry.object())));
-        page.body().put("next", next == null ? null : HexFormat.of().formatHex(next.bytes()));
+        page.body().put("next", next == null ? null : next.toString());
         return page;
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each request to the code that answers it. {@code openapi.json} describes the same routes. */
-record Routes(HawserClient hawser, Caller caller) {
+record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
     CompletableFuture<Answer> answer(String route, Arguments arguments, @Nullable String lastEventId) {
         return switch (route) {
             case "GET /v1/shares" -> list(arguments.only("prefix").text("prefix", ""));
@@ -23,11 +23,11 @@ record Routes(HawserClient hawser, Caller caller) {
             case "GET /v1/find" -> new Reads(hawser, caller.claim()).find(arguments);
             case "GET /v1/id" ->
                 CompletableFuture.completedFuture(Answer.ok(
-                        Answer.object().put("id", hawser.newTransactionId().toString())));
-            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser, caller.claim());
+                        Answer.object().put("id", ids.mint(hawser).toString())));
+            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser, ids, caller.claim());
             case "POST /v1/resolve" ->
                 hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id")))
-                        .thenApply(Answer::of);
+                        .thenApply(fate -> Answer.ok(CommitAnswer.toJson(fate)));
             case "GET /v1/feed" -> follow(arguments.only("consumer", "pattern", "start", "after"), lastEventId);
             case "POST /v1/acknowledge" -> acknowledge(arguments.only("consumer", "pattern", "position"));
             default ->

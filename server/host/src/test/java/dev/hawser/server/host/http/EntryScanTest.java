@@ -33,7 +33,7 @@ class EntryScanTest {
     }
 
     /** Answers as a leader does, which stops before a doubt if it can, and else waits for its end. The move comes during that wait. */
-    private CompletableFuture<EntryScan.Found> fetch(Selection selection) {
+    private CompletableFuture<EntryScan.Found> fetch(Selection selection, EntryScan.Moment moment) {
         KeyRange range = selection.range();
         if (isInDoubt && range.from().compareTo(DOUBTFUL) < 0) {
             range = new KeyRange(range.from(), DOUBTFUL);
@@ -43,9 +43,8 @@ class EntryScanTest {
         }
         var objects = new ByteWriter();
         filled.stream().filter(range::contains).forEach(key -> new Change.Put(key, new byte[0]).write(objects));
-        var copy = new PartialCopy(new ShareIdentity("yard", 0));
-        copy.add(new Extract(0, 0, range, objects.toSlice(), Key.EMPTY));
+        long time = isInDoubt ? 1 : 2;
         return CompletableFuture.completedFuture(
-                new EntryScan.Found(range, copy.copy().pages()));
+                new EntryScan.Found(0, new Extract(time, time, range, objects.toSlice(), Key.EMPTY)));
     }
 }

@@ -58,8 +58,7 @@ class ParsedBodyTest {
             byte[] after = objectOf(withoutA);
 
             assertThat(Reads.VALUES.ofObject(before).toString().equals(stored)).isTrue();
-            assertThat(LostFields.hasNestedRecord(after)).isTrue();
-            assertThat(new LostFields(List.of(after)).firstOf(before, after)).isEqualTo("a");
+            assertThat(LostFields.of(before, after, FieldNames.NONE, 9)).containsExactly(List.of("a"));
         }
 
         private static String many(int count, IntFunction<String> part) {
@@ -107,7 +106,7 @@ class ParsedBodyTest {
     }
 
     private static String commitOf(String key, String value) {
-        return "{\"writes\":[{\"share\":\"s\",\"collection\":\"c\",\"key\":" + key + ",\"value\":" + value + "}]}";
+        return "{\"id\":\"00000000-0000000000000001-0000000000000001\",\"writes\":[{\"share\":\"s\",\"collection\":\"c\",\"key\":" + key + ",\"value\":" + value + "}]}";
     }
 
     private static byte[] objectOf(String value) {
