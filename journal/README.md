@@ -48,6 +48,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [ranges](ranges.md) | How is a range of a share opened? |
 | [timing-each-call](timing-each-call.md) | Does any call grow faster than its job? |
 | [http](http.md) | How is HTTP served without a third client? |
+| [True answers over HTTP](http-resends.md) | Every commit has an id, which is resolved before an answer says that nothing was written. A listing has one moment, and a removal needs names or a copy. |
 | [everyday](everyday.md) | What do other products' users trip over? |
 | **Replicating** | |
 | [raft-library](raft-library.md) | Which Raft library, and what must be mended around it? |

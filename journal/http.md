@@ -22,4 +22,4 @@ A commit first finds each of its shares, and each condition is a read, as a vers
 
 From Python, against three fresh servers on a busy machine, the medians were 6 ms for a read and 8 for a commit, and 2 to 3 ms more on a new connection. A hundred conditions took 63 ms, 10,000 puts 181 ms, and paging through 200,000 entries 1.4 s. The feed first sent its position after every page, 20 times a second, which drowned the commits in curl.
 
-A repeated commit is refused rather than answered as committed. The cluster keeps no digest of the body, so it could not tell a repeat from another commit under the same id.
+[True answers over HTTP](http-resends.md) tells how resends, pages and unknown fields are handled.

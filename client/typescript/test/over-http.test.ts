@@ -17,8 +17,10 @@ function http(path: string, body?: object, headers = {}): Promise<{ status: numb
   });
 }
 
+const commit = async (body: object) => http('commit', { ...((await http('id')).body as object), ...body });
+
 const put = (share: string, key: string, value: unknown) =>
-  http('commit', { writes: [{ share, collection: 'boxes', key, value }] });
+  commit({ writes: [{ share, collection: 'boxes', key, value }] });
 
 async function indexed(share: string) {
   const hawser = await cluster.connect();
@@ -132,13 +134,17 @@ const { hazard, ...SAFE } = BOX;
 test.for<[string, object[], string | object]>([
   ['lacks a field', [{ value: SAFE }], "'hazard'"],
   ['lacks all but one', [{ value: { number: 'A' } }], "'hazard'"],
-  ['lacks a nested field', [{ value: { ...BOX, lid: { colour: 'blue' } } }], "'lock'"],
-  ["lacks an element's field", [{ value: { ...BOX, seals: [{ id: 1 }, { id: 2 }] } }], "'by'"],
+  ['lacks a nested field', [{ value: { ...BOX, lid: { colour: 'blue' } } }], "'lid.lock'"],
+  ["lacks an element's field", [{ value: { ...BOX, seals: [{ id: 1 }, { id: 2 }] } }], "'seals.by'"],
   ['sends all back', [{ value: { ...BOX, number: 'B' } }], { ...BOX, number: 'B' }],
-  ['sets a field to null', [{ value: { ...BOX, lid: null } }], { ...BOX, lid: null }],
-  ['removes a whole element', [{ value: { ...BOX, seals: [{ id: 2 }] } }], { ...BOX, seals: [{ id: 2 }] }],
+  ['sets a field to null', [{ value: { ...BOX, lid: null } }], "'lid.colour'"],
+  ['sets a known record to null', [{ value: { ...BOX, lid: null }, knows: [{ lid: ['colour', 'lock'] }] }], { ...BOX, lid: null }],
+  ['knows a namesake elsewhere', [{ value: { ...BOX, lid: { colour: 'red' } }, knows: ['lock', 'lid'] }], "'lid.lock'"],
+  ['knows the field', [{ value: SAFE, knows: ['hazard'] }], SAFE],
+  ['removes a whole element', [{ value: { ...BOX, seals: [{ id: 2 }] } }], "'seals.by'"],
+  ['removes a known element', [{ value: { ...BOX, seals: [{ id: 2 }] }, knows: [{ seals: ['id', 'by'] }] }], { ...BOX, seals: [{ id: 2 }] }],
   ['swaps two records', [{ value: { number: 'B' } }, { key: 'b', value: BOX }], { number: 'B' }],
-  ['gives the field to another record', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard } }], SAFE],
+  ['gives the field to another record', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard } }], "'hazard'"],
   ['gives another record a namesake', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard: 1 } }], "'hazard'"],
   ['overwrites', [{ op: 'overwrite', value: { number: 'B' } }], { number: 'B' }],
 ])('a put loses no stored field unasked, in a map or a list: it %s', async ([name, writes, result]) => {
@@ -154,7 +160,7 @@ test.for<[string, object[], string | object]>([
 
   for (const [kind, boxes] of Object.entries({ map, list })) {
     const place = { share: share.name, collection: kind, kind, key: 'a' };
-    const { status, body } = await http('commit', { writes: writes.map((write) => ({ ...place, ...write })) });
+    const { status, body } = await commit({ writes: writes.map((write) => ({ ...place, ...write })) });
 
     const isRefused = typeof result === 'string';
     expect(status).toBe(isRefused ? 400 : 200);
@@ -196,7 +202,7 @@ test('a put that lacks a field which is newer than its condition is aborted, so 
   await put(share, 'a', BOX);
   const place = { share, collection: 'boxes', key: 'a' };
 
-  const { status } = await http('commit', { if: [{ ...place, version: null }], writes: [{ ...place, value: SAFE }] });
+  const { status } = await commit({ if: [{ ...place, version: null }], writes: [{ ...place, value: SAFE }] });
 
   expect(status).toBe(409);
 });
@@ -252,16 +258,77 @@ test.for(['the list', 'another map'])('a long list is read whole and of one mome
   }
 });
 
-// journal/bugs/an-http-batch-drops-a-field-that-a-neighbour-has.md
-test.fails('a put may not drop a field because another entry of the commit keeps an equal one', async () => {
-  const share = 'neighbours';
-  await (await cluster.connect()).create(share);
-  await put(share, 'a', { id: 'A', hazard: 3 });
-  await put(share, 'b', { id: 'B', hazard: 3 });
+const [A, B, OLD_A, PLAIN] = [{ id: 'A', hazard: 3 }, { id: 'B', hazard: 3 }, { id: 'A' }, { id: 'P' }];
+const set = (key: string, value: unknown) => ({ key, value });
+const remove = (key: string, more = {}) => ({ op: 'delete', key, ...more });
 
-  const writes = [
-    { share, collection: 'boxes', key: 'a', value: { id: 'A' } },
-    { share, collection: 'boxes', key: 'b', value: { id: 'B', hazard: 3 } },
-  ];
-  expect((await http('commit', { writes })).status).toBe(400);
+// journal/bugs/an-http-batch-drops-a-field-that-a-neighbour-has.md
+test.for<[string, Record<string, unknown>, object[], number]>([
+  ['a neighbour keeps the field', { a: A, b: B }, [set('a', OLD_A), set('b', B)], 400],
+  ['a rebuilt box moves', { a: A }, [remove('a'), set('b', OLD_A)], 400],
+  ['a key is put twice', { a: A }, [set('a', A), set('a', OLD_A)], 400],
+  ['a rebuilt box is swapped', { a: A, b: B }, [set('a', B), set('b', OLD_A)], 400],
+  ['a rebuilt box gives way', { a: A, b: B }, [set('a', B), remove('b'), set('c', OLD_A)], 400],
+  ['a map becomes a record', { a: { $map: [['1', A]] } }, [set('a', { 1: OLD_A })], 400],
+  ['a plain value replaces a record', { a: A }, [set('a', 1)], 400],
+  ['one copy stands for twins', { a: A, b: A }, [remove('a'), remove('b'), set('c', A)], 400],
+  ['the copy is deleted again', { a: A }, [remove('a'), set('b', A), remove('b')], 400],
+  ['a delete knows too little', { a: A }, [remove('a', { knows: ['id'] })], 400],
+  ['a delete knows all', { a: A }, [remove('a', { knows: ['id', 'hazard'] })], 200],
+  ['a box is discarded', { a: A }, [{ op: 'discard', key: 'a' }], 200],
+  ['a plain value is deleted', { a: [1, 'two'] }, [remove('a')], 200],
+  ['a null is dropped', { a: { id: 'A', hazard: null } }, [set('a', OLD_A)], 200],
+  ['a box moves', { a: A }, [remove('a'), set('b', A)], 200],
+  ['a box moves to a queue', { a: A }, [remove('a'), { kind: 'queue', value: A }], 200],
+  ['boxes move along', { a: A, b: B }, [remove('a'), set('b', A), set('c', B)], 200],
+  ['unlike boxes are swapped', { a: A, b: PLAIN }, [set('a', PLAIN), set('b', A)], 200],
+  ['twins move', { a: A, b: A }, [remove('a'), remove('b'), set('c', A), set('d', A)], 200],
+])('a removal needs the names or a copy, with conditions and without: %s', async ([name, stored, writes, status]) => {
+  const { name: share } = await (await cluster.connect()).create('http/removals');
+  for (const isBlind of [true, false]) {
+    const place = { share, collection: `${name.replace(/\W/g, '-')}-${isBlind}` };
+    const list = async () =>
+      ((await http(`entries?${new URLSearchParams(place)}`)).body as { entries: { key: string; version: string }[] }).entries;
+    await commit({ writes: Object.entries(stored).map(([key, value]) => ({ ...place, key, value })) });
+    const before = await list();
+
+    const answer = await commit({
+      if: isBlind ? [] : before.map(({ key, version }) => ({ ...place, key, version })),
+      writes: writes.map((write) => ({ ...place, ...write })),
+    });
+
+    expect(answer).toMatchObject({ status, body: { outcome: status === 200 ? 'committed' : 'refused' } });
+    if (status === 400) {
+      expect(answer.body).toMatchObject({ error: expect.stringContaining('would drop') });
+      expect(await list()).toEqual(before);
+    }
+  }
+});
+
+test('the refusal has the text that lets the write pass', async () => {
+  const { name: share } = await (await cluster.connect()).create('http/knows');
+  await put(share, 'a', BOX);
+  const write = { share, collection: 'boxes', ...remove('a') };
+  const knows = ['hazard', { lid: ['colour', 'lock'] }, 'number', { seals: ['by', 'id'] }];
+
+  const { body } = await commit({ writes: [write] });
+
+  expect(body).toMatchObject({ knows, error: expect.stringContaining(`"knows": ${JSON.stringify(knows)}`) });
+  expect((await commit({ writes: [{ ...write, knows }] })).status).toBe(200);
+});
+
+test.for(['a delete', 'a move'])('%s that races the arrival of a field never drops it', async (kind) => {
+  const { name: share } = await (await cluster.connect()).create(`http/race/${kind.length}`);
+  for (let round = 0; round < 40; round++) {
+    const place = { share, collection: 'boxes', key: `${round}` };
+    await put(share, place.key, OLD_A);
+    const writes =
+      kind === 'a delete'
+        ? [{ ...place, op: 'delete', knows: ['id'] }]
+        : [{ ...place, op: 'delete' }, { ...place, collection: 'moved', value: OLD_A }];
+
+    await Promise.all([put(share, place.key, A), commit({ writes })]);
+
+    expect((await http(`entry?${new URLSearchParams(place)}`)).body).toMatchObject({ value: A });
+  }
 });

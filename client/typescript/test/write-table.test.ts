@@ -160,12 +160,14 @@ const inTypeScript =
   };
 
 const overHttp: Path = (share, program, cases) => {
-  const { box } = PROGRAMS[program];
+  const { box, shape } = PROGRAMS[program];
+  const knows = [...Object.keys(shape), { lid: Object.keys(shape.lid) }];
   const value = { ...box, fee: { $decimal: `${box.fee}` }, eta: { $instant: `${box.eta}` } };
   async function play({ collection, writes }: Case) {
     const forms = writes.map(([action, key]) => (ACTIONS[action] as Action).http?.(key, value));
     if (forms.includes(undefined)) return 'impossible';
-    const body = JSON.stringify({ writes: forms.map((form) => ({ share, collection, ...form })) });
+    const { id } = (await (await fetch(`http://${cluster.addresses}/v1/id`)).json()) as { id: string };
+    const body = JSON.stringify({ id, writes: forms.map((form) => ({ share, collection, knows, ...form })) });
     const response = await fetch(`http://${cluster.addresses}/v1/commit`, { method: 'POST', body });
     const text = await response.text();
     if (response.status === 400 && text.includes('would drop')) return 'refused';

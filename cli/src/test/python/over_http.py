@@ -40,7 +40,7 @@ class Gateway:
         return self.ask(path, json.dumps(body).encode())
 
     def commit(self, *writes: Json, only_if: Any = (), **more: Any) -> Json:
-        return self.post("commit", writes=writes, **{"if": only_if}, **more)
+        return self.post("commit", writes=writes, **{"if": only_if, "id": self.get("id")["id"], **more})
 
     def entries(self, **query: Any) -> Iterator[Json]:
         while True:
@@ -107,6 +107,22 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(keys(fromJson=9, toJson=30, limit=4, backwards="true"), list(range(29, 8, -1)))
         self.assertEqual(keys(fromJson=9, toJson=9), [])
         self.assertEqual(keys(collection="rows", kind="list"), list(range(500)))
+        self.assertEqual(keys(whole="true", backwards="true", toJson=400), list(range(399, -1, -1)))
+
+    def test_pages_of_one_moment(self) -> None:
+        """See journal/bugs/http-pages-show-a-container-twice.md."""
+        self.write(*(self.at(key=key, value=key) for key in "BCD"))
+        for backwards, seen, unseen in (("false", "B", "E"), ("true", "E", "A")):
+            query = self.at(limit=1, backwards=backwards)
+            page = self.hawser.get("entries", **query)
+            self.write(self.at(key=seen, op="delete"), self.at(key=unseen, value="B"))
+            rest = self.hawser.get("entries", **{**query, "limit": 9}, next=page["next"])
+            self.assertEqual(rest["status"], 409, rest)
+
+        page = self.hawser.get("entries", **self.at(limit=1))
+        self.write(self.at(key="A", value="changed"), self.at("other", key="Z", value=1))
+        with closing(Gateway()) as other:
+            self.assertEqual([entry["key"] for entry in other.entries(**self.at(next=page["next"]))], ["C", "D"])
 
     def test_wrong_type_of_key(self) -> None:
         self.write(self.at(key=7, value=1))
@@ -157,17 +173,19 @@ class OverHttp(unittest.TestCase):
         with closing(Gateway()) as other:
             used, unused = other.get("id")["id"], other.get("id")["id"]
             self.write(add, id=used)
-            self.assertEqual(other.commit(add, id=used)["outcome"], "refused")
-        self.assertEqual(self.hawser.commit(add, id=used)["outcome"], "refused")
+            self.assertEqual(other.commit(add, id=used)["outcome"], "used")
+        self.assertEqual(self.hawser.commit(add, id=used)["first"]["outcome"], "committed")
         self.assertEqual(self.hawser.post("resolve", id=used)["outcome"], "committed")
         self.assertEqual(self.hawser.post("resolve", id=unused)["outcome"], "nothingWritten")
-        self.assertNotEqual(self.hawser.commit(add, id=unused)["outcome"], "committed")
+        self.assertEqual(self.hawser.commit(add, id=unused)["first"]["outcome"], "nothingWritten")
         self.assertEqual(self.hawser.get("entry", **self.at("moves", kind="counter"))["value"], 1)
 
     def test_feed(self) -> None:
         consumer = {"consumer": "billing", "pattern": self.share}
         self.write(self.at(key="A", value="one\n\ndata: two"), label="first")
         with closing(Gateway()) as reader:
+            with closing(Gateway()) as proxy:
+                self.assertEqual(proxy.send("feed?" + urlencode(consumer)).headers["X-Accel-Buffering"], "no")
             events = reader.events(**consumer)
             first = next(events)
             self.write(self.at(key="A", op="delete"), label="second")
@@ -205,7 +223,7 @@ class OverHttp(unittest.TestCase):
             "get entries": (self.at(), {"status": 403}),
             "get find": ({"index": "numbers", "value": "secret"}, {"status": 200, "entries": []}),
             "get id": ({}, {"status": 200}),
-            "post commit": ({"writes": [self.at(key="A", op="delete")]}, {"status": 403}),
+            "post commit": ({"id": commit_id, "writes": [self.at(key="A", op="delete")]}, {"status": 403}),
             "post resolve": ({"id": commit_id}, {"status": 403}),
             "get feed": (consumer, {"status": 403}),
             "post acknowledge": ({**consumer, "position": position}, {"status": 403}),
@@ -232,6 +250,8 @@ class OverHttp(unittest.TestCase):
             (self.hawser.commit(good, self.at(key="B")), 400, 'writes[1]: "value" is missing'),
             (self.hawser.commit(good, only_if=[self.at(key="A")]), 400, '"version"'),
             (self.hawser.commit(good, iff=[]), 400, '"iff" does not belong'),
+            (self.hawser.commit({**good, "knows": "number"}), 400, '"knows" must be a list'),
+            (self.hawser.commit({**good, "knows": ["n" * 70_000]}), 400, "64 KiB"),
             (self.hawser.commit(good, id="7"), 400, "id"),
             (self.hawser.commit(good, {**good, "share": "yard/none"}), 404, "yard/none"),
             (self.hawser.ask("commit", b'{"writes": [], "writes": []}'), 400, "Duplicate"),
@@ -248,7 +268,8 @@ class OverHttp(unittest.TestCase):
                 self.assertEqual(answer["status"], status, answer)
                 self.assertIn(text, answer["error"])
         self.assertEqual(list(self.hawser.entries(**self.at())), [])
-        self.assertEqual(self.hawser.ask("commit", json.dumps({"writes": [good]}).encode("utf-16"))["status"], 200)
+        body = json.dumps({"id": self.hawser.get("id")["id"], "writes": [good]})
+        self.assertEqual(self.hawser.ask("commit", body.encode("utf-16"))["status"], 200)
         self.hawser.headers["Content-Length"] = str(5 << 20)
         self.assertEqual(self.hawser.send("commit", b"").status, 413)
 

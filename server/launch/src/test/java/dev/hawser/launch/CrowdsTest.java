@@ -95,9 +95,9 @@ class CrowdsTest {
         String body = IntStream.range(0, 2_000)
                 .mapToObj(key ->
                         "{\"share\":\"posts\",\"collection\":\"c\",\"key\":\"%d\",\"value\":%s}".formatted(key, value))
-                .collect(Collectors.joining(",", "{\"writes\":[", "]}"));
+                .collect(Collectors.joining(",", "{\"id\":\"ID\",\"writes\":[", "]}"));
 
-        assertThat(atOnce(40, i -> statusOf(request("commit").POST(HttpRequest.BodyPublishers.ofString(body)))))
+        assertThat(atOnce(40, i -> statusOf(request("commit").POST(HttpRequest.BodyPublishers.ofString(body.replace("ID", service.newTransactionId().toString()))))))
                 .contains(200)
                 .isSubsetOf(200, 429, 503);
         service.delete("posts");

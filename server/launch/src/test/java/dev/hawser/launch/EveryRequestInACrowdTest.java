@@ -173,13 +173,13 @@ class EveryRequestInACrowdTest {
     @MethodSource("dev.hawser.launch.LargestRequests#overHttp")
     void overHttp(HttpRow row) throws Exception {
         String path = row.route().substring(row.route().indexOf('/'));
-        byte[] body = row.arguments()
-                .replace("ID", service.newTransactionId().toString())
-                .replace("POSITION", position)
-                .getBytes(StandardCharsets.UTF_8);
         boolean posts = row.route().startsWith("POST");
 
         Set<Object> statuses = atOnce(HTTP_CALLERS, () -> {
+            byte[] body = row.arguments()
+                    .replace("ID", service.newTransactionId().toString())
+                    .replace("POSITION", position)
+                    .getBytes(StandardCharsets.UTF_8);
             HttpURLConnection http = dial(posts ? path : path + "?" + row.arguments());
             try {
                 if (posts) {

@@ -242,7 +242,7 @@ final class LargestRequests {
                 new HttpRow("GET /v1/entries", "share=plans&collection=slots&limit=1000"),
                 new HttpRow("GET /v1/find", "index=vessels&value=Emma"),
                 new HttpRow("GET /v1/id", ""),
-                new HttpRow("POST /v1/commit", "{\"writes\":[" + String.join(",", many(3, write::formatted)) + "]}"),
+                new HttpRow("POST /v1/commit", "{\"id\":\"ID\",\"writes\":[" + String.join(",", many(3, write::formatted)) + "]}"),
                 new HttpRow("POST /v1/resolve", "{\"id\":\"ID\"}"),
                 new HttpRow("GET /v1/feed", "consumer=audit&pattern=plans"),
                 new HttpRow(

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -115,10 +116,14 @@ final class Removals {
         List<Removal> checked =
                 removals.values().stream().filter(removal -> removal.isChecked).toList();
         var firstChanged = new AtomicReference<@Nullable Removal>();
+        var hasEnded = new AtomicBoolean();
         var judged = new HashMap<Removal, Finding>();
         for (Removal removal : checked) {
-            // The test runs only after the body has ended.
             byte[] stored = shares.apply(removal.place.share).lookInBase(removal.place.key, found -> {
+                if (!hasEnded.get()) {
+                    // The body is reading this object itself.
+                    return false;
+                }
                 removal.finding = findingOf(removal, found);
                 boolean matters = removal.finding.need == Need.COPY || judged.containsKey(removal);
                 return matters
@@ -131,6 +136,7 @@ final class Removals {
         }
         if (checked.stream().noneMatch(removal -> removal.finding.need == Need.COPY)) {
             checked.forEach(removal -> guard(shares.apply(removal.place.share), removal));
+            hasEnded.set(true);
             return;
         }
         try {
@@ -140,6 +146,7 @@ final class Removals {
             checked.forEach(removal -> shares.apply(removal.place.share).restOn(removal.place.key));
         } finally {
             checked.forEach(removal -> judged.put(removal, removal.finding));
+            hasEnded.set(true);
         }
     }
 
