@@ -138,11 +138,19 @@ test.for<[string, object[], string | object]>([
   ["lacks an element's field", [{ value: { ...BOX, seals: [{ id: 1 }, { id: 2 }] } }], "'seals.by'"],
   ['sends all back', [{ value: { ...BOX, number: 'B' } }], { ...BOX, number: 'B' }],
   ['sets a field to null', [{ value: { ...BOX, lid: null } }], "'lid.colour'"],
-  ['sets a known record to null', [{ value: { ...BOX, lid: null }, knows: [{ lid: ['colour', 'lock'] }] }], { ...BOX, lid: null }],
+  [
+    'sets a known record to null',
+    [{ value: { ...BOX, lid: null }, knows: [{ lid: ['colour', 'lock'] }] }],
+    { ...BOX, lid: null },
+  ],
   ['knows a namesake elsewhere', [{ value: { ...BOX, lid: { colour: 'red' } }, knows: ['lock', 'lid'] }], "'lid.lock'"],
   ['knows the field', [{ value: SAFE, knows: ['hazard'] }], SAFE],
   ['removes a whole element', [{ value: { ...BOX, seals: [{ id: 2 }] } }], "'seals.by'"],
-  ['removes a known element', [{ value: { ...BOX, seals: [{ id: 2 }] }, knows: [{ seals: ['id', 'by'] }] }], { ...BOX, seals: [{ id: 2 }] }],
+  [
+    'removes a known element',
+    [{ value: { ...BOX, seals: [{ id: 2 }] }, knows: [{ seals: ['id', 'by'] }] }],
+    { ...BOX, seals: [{ id: 2 }] },
+  ],
   ['swaps two records', [{ value: { number: 'B' } }, { key: 'b', value: BOX }], { number: 'B' }],
   ['gives the field to another record', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard } }], "'hazard'"],
   ['gives another record a namesake', [{ value: SAFE }, { key: 'b', value: { number: 'B', hazard: 1 } }], "'hazard'"],
@@ -288,7 +296,8 @@ test.for<[string, Record<string, unknown>, object[], number]>([
   for (const isBlind of [true, false]) {
     const place = { share, collection: `${name.replace(/\W/g, '-')}-${isBlind}` };
     const list = async () =>
-      ((await http(`entries?${new URLSearchParams(place)}`)).body as { entries: { key: string; version: string }[] }).entries;
+      ((await http(`entries?${new URLSearchParams(place)}`)).body as { entries: { key: string; version: string }[] })
+        .entries;
     await commit({ writes: Object.entries(stored).map(([key, value]) => ({ ...place, key, value })) });
     const before = await list();
 
@@ -325,7 +334,10 @@ test.for(['a delete', 'a move'])('%s that races the arrival of a field never dro
     const writes =
       kind === 'a delete'
         ? [{ ...place, op: 'delete', knows: ['id'] }]
-        : [{ ...place, op: 'delete' }, { ...place, collection: 'moved', value: OLD_A }];
+        : [
+            { ...place, op: 'delete' },
+            { ...place, collection: 'moved', value: OLD_A },
+          ];
 
     await Promise.all([put(share, place.key, A), commit({ writes })]);
 

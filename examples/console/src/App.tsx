@@ -7,10 +7,12 @@ import { MoveLog } from './moves/MoveLog';
 import { useMoves } from './moves/useMoves';
 import type { Area } from './port/model';
 import type { Port } from './port/port';
+import { useIsReplaced } from './port/useIsReplaced';
 import { CraneSchedule } from './schedule/CraneSchedule';
 
 export function App({ port }: { port: Port }) {
   const state = useConnectionState(port.hawser);
+  const isReplaced = useIsReplaced(port, state === 'disconnected');
   const [moves, startMove] = useMoves(port);
   const [lookingAt, setLookingAt] = useState<Area>();
   const berths = port.areas.filter((area) => area.layout.kind === 'BERTH');
@@ -18,8 +20,13 @@ export function App({ port }: { port: Port }) {
     <div className="app" data-state={state}>
       <Header port={port} state={state} lookingAt={lookingAt} />
       <main className="panel map-panel">
-        <CutOffBanner hawser={port.hawser} state={state} />
-        <PortMap port={port} onLook={setLookingAt} onMove={startMove} />
+        <CutOffBanner hawser={port.hawser} state={state} isReplaced={isReplaced} />
+        <PortMap
+          port={port}
+          pending={moves.filter(({ status }) => status === 'pending')}
+          onLook={setLookingAt}
+          onMove={startMove}
+        />
       </main>
       <aside>
         <section className="panel">

@@ -57,7 +57,15 @@ export function Connection({ hawser, state }: { hawser: Hawser; state: Connectio
   );
 }
 
-export function CutOffBanner({ hawser, state }: { hawser: Hawser; state: ConnectionState }) {
+export function CutOffBanner({
+  hawser,
+  state,
+  isReplaced = false,
+}: {
+  hawser: Hawser;
+  state: ConnectionState;
+  isReplaced?: boolean;
+}) {
   const unavailable = useUnavailableShares(hawser);
   if (state === 'connected' && unavailable.length === 0) return null;
   const missing = unavailable.length > 0 && `The containers of ${unavailable.join(', ')} are not shown. `;
@@ -71,7 +79,7 @@ export function CutOffBanner({ hawser, state }: { hawser: Hawser; state: Connect
   }
   return (
     <p className="banner" role="alert">
-      {TROUBLES[state]} {missing}
+      {isReplaced ? 'The cluster has new addresses, so load the page again.' : TROUBLES[state]} {missing}
       {missing ? 'The rest is' : 'This is the port'} as it was up to <Age hawser={hawser} /> ago, and moves{' '}
       {isAnswering && 'there '}are refused.
     </p>

@@ -179,6 +179,46 @@ test('the button cuts a page off too', async () => {
   await bo.page.getByRole('alert').waitFor({ state: 'detached' });
 });
 
+// journal/bugs/the-example-pages-mix-up-outcomes.md
+test('a move and a change of the schedule that get no answer stay marked, until the page has found out', async () => {
+  const cy = await Planner.sitDown(browser, address, 'Cy');
+  onTestFinished(() => cy.leave());
+  const [from, number] = [...(await cy.boxesIn(CUSTOMS))][0]!;
+  const [to] = await cy.emptyPlacesIn(CUSTOMS);
+  const notices = () => cy.page.locator('.crane .notice').allInnerTexts();
+  const warnsOfLeaving = () => cy.page.evaluate("!dispatchEvent(new Event('beforeunload', { cancelable: true }))");
+  const patiently = { timeout: 60_000 };
+
+  await cy.carry(from, to!);
+  cy.link.hold('toProcess');
+  await cy.drop();
+  await cy.page.getByText('Do next').last().click();
+  await expect.poll(() => cy.lastMove(), patiently).toContain('Finding out');
+  await expect.poll(notices, patiently).toEqual([expect.stringMatching(/Finding out|was not moved/)]);
+
+  expect(await cy.page.locator(`.box.pending[data-number="${number}"]`).count()).toBe(1);
+  expect(await cy.page.locator('.destination').count()).toBe(1);
+  expect(await warnsOfLeaving()).toBe(true);
+  await cy.page.screenshot({ path: '/tmp/http/console.png' });
+  cy.link.heal();
+
+  await expect.poll(() => cy.lastMove(), patiently).toMatch(/Confirmed.*no answer came in time/);
+  await expect.poll(async () => String(await notices()), patiently).toMatch(/^$|was not moved up/);
+  await expect.poll(async () => (await cy.boxesIn(CUSTOMS)).get(to!), patiently).toBe(number);
+  expect(await warnsOfLeaving()).toBe(false);
+});
+
+test('a page whose demo has started again at other addresses says to load it again', async () => {
+  const cy = await Planner.sitDown(browser, address, 'Cy');
+  onTestFinished(() => cy.leave());
+  cy.link.cut();
+  await cy.page.getByText('Cut off from the cluster').waitFor();
+
+  await cy.page.unroute('**/config.json');
+
+  await cy.page.getByRole('alert').getByText('load the page again').waitFor();
+});
+
 async function sitDownAtATap(): Promise<[Planner, Tap]> {
   let tap!: Tap;
   const planner = await Planner.sitDown(browser, address, 'Cy', 1, async (page) => (tap = await Tap.on(page)));

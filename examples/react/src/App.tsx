@@ -1,6 +1,7 @@
-import type { Share, Transaction } from '@hawser/client';
+import { KeyOccupiedError, type Hawser, type Share, type Transaction } from '@hawser/client';
 import { HawserProvider, useConnectionState, useHawser, useLiveQuery, useShare } from '@hawser/client/react';
-import { useMemo, useState } from 'react';
+import { type SyntheticEvent, useMemo, useRef, useState } from 'react';
+import { ErrorBoundary } from './ErrorBoundary';
 
 export function App({ addresses }: { addresses: string }) {
   return (
@@ -9,7 +10,9 @@ export function App({ addresses }: { addresses: string }) {
       fallback={<p>Connecting…</p>}
       renderError={(error, retry) => <button onClick={retry}>{error.message} Try again</button>}
     >
-      <Gate name="gate/north" />
+      <ErrorBoundary>
+        <Gate name="gate/north" />
+      </ErrorBoundary>
     </HawserProvider>
   );
 }
@@ -24,33 +27,37 @@ function Trucks({ share }: { share: Share }) {
   const trucks = useMemo(() => share.list('trucks').withShape({ plate: 'string' }), [share]);
   const waiting = useLiveQuery(hawser, (now) => [...trucks.entries(now)], [trucks]);
   const state = useConnectionState(hawser);
-  const [plate, setPlate] = useState('');
-  const [problem, setProblem] = useState('');
+  const [typed, setTyped] = useState('');
+  const [notices, setNotices] = useState<Record<number, string | undefined>>({});
+  const lastCall = useRef(0);
 
-  async function attempt(body: (tx: Transaction) => void): Promise<string> {
-    const outcome = await hawser.tryTransact(body);
-    if (outcome.status === 'committed') return '';
-    if (outcome.status !== 'unknown') return `Nothing was saved (${outcome.reason}).`;
-
-    setProblem('The answer was lost. Finding out what happened…');
-    let { status } = await hawser.resolve(outcome.id);
-    while (status === 'unknown' && hawser.state !== 'closed') ({ status } = await hawser.resolve(outcome.id));
-    if (status === 'committed') return '';
-    return status === 'nothingWritten' ? 'Nothing was saved.' : 'Only the list can tell what happened.';
+  // Calls overlap, and end in any order. So each has a notice of its own.
+  async function run(what: string, body: (tx: Transaction) => void) {
+    const call = ++lastCall.current;
+    const say = (text?: string) => setNotices((all) => ({ ...all, [call]: text && `${what}: ${text}` }));
+    say('saving…');
+    say(await save(hawser, body, say));
   }
-  const run = (body: (tx: Transaction) => void) =>
-    attempt(body).then(setProblem, (error: Error) => setProblem(error.message));
+
+  function arrive(event: SyntheticEvent) {
+    event.preventDefault();
+    const plate = typed.trim();
+    setTyped('');
+    void run(`Arrival of ${plate}`, (tx) => trucks.append(tx, plate, { plate }));
+  }
+
   // By the second click of a double click, the next truck may be under the pointer.
-  const letIn = (id: string, clicks: number) => clicks < 2 && run((tx) => trucks.remove(tx, id));
+  const letIn = (id: string, clicks: number) => clicks < 2 && run(`Entry of ${id}`, (tx) => trucks.remove(tx, id));
 
   return (
     <main>
       <h1>Trucks at the gate ({state})</h1>
-      <input aria-label="Plate" value={plate} onChange={(event) => setPlate(event.target.value)} />
-      <button disabled={!plate} onClick={() => run((tx) => trucks.append(tx, plate, { plate }))}>
-        Arrive
-      </button>
-      <p role="alert">{problem}</p>
+      <form onSubmit={arrive}>
+        <label>
+          Plate <input value={typed} onChange={(event) => setTyped(event.target.value)} />
+        </label>{' '}
+        <button disabled={!typed.trim()}>Arrive</button>
+      </form>
       <ul>
         {waiting?.map(([id, truck]) => (
           <li key={id}>
@@ -58,6 +65,25 @@ function Trucks({ share }: { share: Share }) {
           </li>
         ))}
       </ul>
+      {!waiting && <p>The list cannot be read for now.</p>}
+      <div role="alert">{Object.entries(notices).map(([call, text]) => text && <p key={call}>{text}</p>)}</div>
     </main>
   );
+}
+
+/** Returns nothing if the transaction has committed, and otherwise what to tell the user. */
+async function save(hawser: Hawser, body: (tx: Transaction) => void, say: (progress: string) => void) {
+  try {
+    const outcome = await hawser.tryTransact(body);
+    if (outcome.status === 'committed') return undefined;
+    if (outcome.status !== 'unknown') return `not saved (${outcome.reason}).`;
+
+    say('no answer yet. Finding out what happened…');
+    let { status } = await hawser.resolve(outcome.id);
+    while (status === 'unknown' && hawser.state !== 'closed') ({ status } = await hawser.resolve(outcome.id));
+    if (status === 'committed') return undefined;
+    return status === 'nothingWritten' ? 'not saved.' : 'only the list can tell what happened.';
+  } catch (error) {
+    return error instanceof KeyOccupiedError ? 'this truck is waiting already.' : String(error);
+  }
 }

@@ -95,12 +95,77 @@ test('a page outlives its first server, and finds out what became of a lost answ
 
   first.hold('toProcess');
   await page.getByText('Arrive').click();
-  await expect.poll(() => page.getByRole('alert').innerText()).not.toBe('');
+  await expect.poll(() => page.getByRole('alert').innerText()).toContain('Finding out');
   first.cut();
   others.heal();
 
   await expect.poll(() => page.locator('li').allInnerTexts()).toContain('LOST 1\nLet in');
   await expect.poll(() => page.getByRole('alert').innerText()).toBe('');
+});
+
+async function visitByProxy(): Promise<[Page, Proxy]> {
+  const proxy = await Proxy.to(addresses);
+  onTestFinished(() => proxy.close());
+  return [await visit(undefined, `?addresses=${proxy.address}`), proxy];
+}
+
+async function enter(page: Page, plate: string): Promise<void> {
+  await page.getByLabel('Plate').fill(plate);
+  await page.getByLabel('Plate').press('Enter');
+}
+
+// journal/bugs/the-example-pages-mix-up-outcomes.md
+test('of two overlapping calls, the one that was not saved is named, and stays so', async () => {
+  const [[page, proxy], other] = await Promise.all([visitByProxy(), visit()]);
+  const notices = () => page.getByRole('alert').locator('p').allInnerTexts();
+
+  proxy.hold('toProcess');
+  await enter(page, 'FIRST');
+  expect(await notices()).toEqual(['Arrival of FIRST: saving…']);
+  await other.locator('li', { hasText: 'FIRST' }).waitFor();
+  proxy.cut();
+  await enter(page, 'SECOND');
+  await expect
+    .poll(notices)
+    .toEqual([expect.stringContaining('FIRST: no answer'), expect.stringContaining('SECOND: no')]);
+  proxy.heal();
+
+  await expect.poll(notices).toEqual([expect.stringContaining('Arrival of SECOND: not saved')]);
+  await page.locator('li', { hasText: 'FIRST' }).waitFor();
+  expect(await page.locator('li', { hasText: 'SECOND' }).count()).toBe(0);
+  await page.screenshot({ path: '/tmp/http/react.png' });
+});
+
+test('a plate is taken once, without its spaces, and a second arrival is explained', async () => {
+  const page = await visit();
+  await enter(page, '   ');
+  await page.getByLabel('Plate').fill(' TWICE ');
+  await page.getByRole('button', { name: 'Arrive' }).dblclick();
+
+  await expect.poll(() => page.locator('li').allTextContents()).toContain('TWICE Let in');
+  await expect.poll(() => page.getByRole('alert').innerText()).toBe('');
+  expect(await page.locator('li').allTextContents()).not.toContainEqual(expect.stringMatching(/^\s*Let in/));
+  expect(await page.getByLabel('Plate').inputValue()).toBe('');
+
+  await enter(page, 'TWICE');
+  await expect.poll(() => page.getByRole('alert').innerText()).toBe('Arrival of TWICE: this truck is waiting already.');
+});
+
+test('a page whose share cannot be opened says so, and can try again', async () => {
+  const page = await browser.newPage();
+  onTestFinished(() => page.close());
+  // Only a session's first message, the hello, gets through.
+  await page.addInitScript(`window.isMute = true;
+    WebSocket = class extends WebSocket {
+      send(data) { if (!window.isMute || !this.hasSent) super.send(data); this.hasSent = true; }
+    }`);
+  await page.goto(`${server.resolvedUrls!.local[0]}?addresses=${addresses}`);
+
+  await page.getByRole('alert').getByText('Try again').waitFor({ timeout: 60_000 });
+  await page.evaluate('window.isMute = false');
+  await page.getByText('Try again').click();
+
+  await page.getByText('(connected)').waitFor({ timeout: 60_000 });
 });
 
 test('a provider keeps one connection and only the shares in use, and leaves nothing when it unmounts', async () => {

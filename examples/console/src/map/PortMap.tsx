@@ -14,17 +14,24 @@ function pointOf(event: PointerEvent<SVGSVGElement>): Point {
 
 export function PortMap({
   port,
+  pending,
   onLook,
   onMove,
 }: {
   port: Port;
+  /** The moves whose outcomes are not known yet. */
+  pending: readonly Order[];
   onLook: (area: Area) => void;
   onMove: (order: Order) => void;
 }) {
   const { hawser, areas } = port;
   const geometry = useMemo(() => new Geometry(areas), [areas]);
   const unavailable = useUnavailableShares(hawser);
-  const { standings = [], inDoubt = [] } = useLiveQuery(hawser, (now) => survey(now, areas), [areas]) ?? {};
+  const { standings: surveyed = [], inDoubt = [] } = useLiveQuery(hawser, (now) => survey(now, areas), [areas]) ?? {};
+  // The client takes a move off the view at its deadline, when it may still have committed.
+  const standings = surveyed.map((standing) =>
+    pending.some(({ box }) => box.number === standing.box.number) ? { ...standing, isPending: true } : standing,
+  );
   const [pointer, setPointer] = useState<Point>();
   const [held, setHeld] = useState<Standing>();
 
@@ -82,6 +89,9 @@ export function PortMap({
         <Ground geometry={geometry} />
         {inDoubt.map((place) => (
           <rect key={nameOf(place)} className="doubt" rx={3} {...geometry.cornerOf(place)} {...SLOT} />
+        ))}
+        {pending.map(({ to }, i) => (
+          <rect key={i} className="destination" rx={3} {...geometry.cornerOf(to)} {...SLOT} />
         ))}
         {held && <rect className="origin" rx={3} {...geometry.cornerOf(held.place)} {...SLOT} />}
         {shapes}

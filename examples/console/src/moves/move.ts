@@ -36,12 +36,12 @@ export async function move({ hawser, planner }: Port, order: Order, report: (pro
         detail: hawser.state === 'disconnected' ? 'This console is cut off' : outcome.message,
       });
     case 'unknown': {
-      report({ status: 'pending', detail: 'The answer was lost. Finding out what happened' });
+      report({ status: 'pending', detail: 'No answer yet. Finding out what happened' });
       const resolution = await settle(hawser, outcome.id);
-      if (resolution.status === 'committed') return committed('It had committed before the link broke');
+      if (resolution.status === 'committed') return committed('It has committed, though no answer came in time');
       if (resolution.status === 'nothingWritten')
-        return report({ status: 'rolledBack', detail: 'The link broke before it could commit' });
-      return report({ status: 'unknown', detail: 'The cluster no longer remembers. See the map' });
+        return report({ status: 'rolledBack', detail: 'It did not commit, and never will' });
+      return report({ status: 'unknown', detail: 'Only the map can tell what happened' });
     }
   }
 }
@@ -57,7 +57,8 @@ function tryMove(tx: Transaction, { box, from, to }: Order, planner: string): st
   return undefined;
 }
 
-async function settle(hawser: Hawser, id: TransactionId): Promise<Resolution> {
+/** Asks until the cluster says what became of a transaction, or cannot ever say. */
+export async function settle(hawser: Hawser, id: TransactionId): Promise<Resolution> {
   while (hawser.state !== 'closed') {
     const resolution = await hawser.resolve(id).catch(() => ({ status: 'expired' }) as const);
     if (resolution.status !== 'unknown') return resolution;

@@ -1,4 +1,4 @@
-import { useCallback, useRef, useState } from 'react';
+import { useCallback, useEffect, useRef, useState } from 'react';
 import type { Port } from '../port/port';
 import { move, type Order, type Progress } from './move';
 
@@ -19,11 +19,20 @@ export function useMoves(port: Port): [Move[], (order: Order) => void] {
         setMoves((earlier) =>
           [{ ...order, ...progress, serial }, ...earlier.filter((other) => other.serial !== serial)]
             .sort((a, b) => b.serial - a.serial)
-            .slice(0, KEPT_MOVES),
+            .filter(({ status }, i) => i < KEPT_MOVES || status === 'pending'),
         ),
       );
     },
     [port],
   );
+
+  // Nobody would ever tell the planner what became of a move whose page has gone.
+  const hasPending = moves.some(({ status }) => status === 'pending');
+  useEffect(() => {
+    if (!hasPending) return;
+    const warn = (event: Event) => event.preventDefault();
+    addEventListener('beforeunload', warn);
+    return () => removeEventListener('beforeunload', warn);
+  }, [hasPending]);
   return [moves, start];
 }

@@ -9,6 +9,7 @@ export interface Port {
   readonly planner: string;
   readonly viewers: SharedMap<string, { planner: string; lookingAt: string }>;
   readonly cable: Cable;
+  readonly gateways: readonly string[];
 }
 
 /** What the page's own server tells it. A secured cluster needs `wss://` addresses, and the planner's token. */
@@ -17,15 +18,19 @@ export interface Config {
   readonly token?: string;
 }
 
+export async function fetchConfig(): Promise<Config> {
+  return (await fetch('/config.json')).json();
+}
+
 export async function openPort(planner: string): Promise<Port> {
-  const { gateways, token }: Config = await (await fetch('/config.json')).json();
+  const { gateways, token } = await fetchConfig();
   const cable = new Cable();
   const hawser = await Hawser.connect(gateways, { token, openSocket: (url) => cable.open(url) });
   try {
     const shares = await hawser.open(await hawser.list('port/'));
     const areas = shares.map((share) => areaIn(share, share.map<Layout>('about').require(hawser.snapshot(), 'layout')));
     const viewers = shares[0]!.map('viewers').withShape({ planner: 'string', lookingAt: 'string' });
-    return { hawser, areas, planner, viewers, cable };
+    return { hawser, areas, planner, viewers, cable, gateways };
   } catch (failure) {
     hawser.close();
     throw failure;
