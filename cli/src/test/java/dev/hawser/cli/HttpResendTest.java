@@ -124,7 +124,7 @@ class HttpResendTest {
     }
 
     @Test
-    void anotherBodyUnderAUsedIdIsNoSuccessAndNoRefusal() {
+    void anotherBodyUnderAUsedIdIsNoSuccessAndNoRefusal() throws Exception {
         Hawser hawser = cluster.connect();
         SharedMap<String, Crane> cranes = hawser.open(share).map("cranes", Crane.class);
         hawser.run(tx -> cranes.put(tx, "QC1", new Crane(6)));

@@ -329,7 +329,7 @@ public final class ShareWriter implements ShareReader {
     }
 
     /** Does what {@link #look} does, but leaves out this run's writes. */
-    private byte @Nullable [] lookInBase(Key key, Predicate<byte[]> matters) {
+    public byte @Nullable [] lookInBase(Key key, Predicate<byte[]> matters) {
         if (isUnfetched(key)) {
             if (run.assumptions != null) {
                 var finding = assume(key, found -> found.object() != null && matters.test(found.object()));
