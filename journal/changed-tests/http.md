@@ -8,3 +8,15 @@
 | `CsvTest.read` | It parses each line's text, as a shown value is no longer a tree. | No assertion changed. |
 | `RawSession.say` | It dials before its `try`. | It is stricter, as a failed dial no longer passes for a hang-up. |
 | `HttpTest.pythonUsesASecuredCluster` | Its index covers one more share, for the new table of routes and tokens. | No assertion changed. |
+
+## With compulsory ids and `knows`
+
+| Test | Change | As strict? |
+|---|---|---|
+| All that commit over HTTP | They send an id, and create their consumers | Yes |
+| `test_ids` | A used id gives `used` with its fate, and no longer `refused` | Stricter |
+| `over-http.test.ts` | Three rows that removed a record or gave a field to another now expect 400, and pass with `knows` in new rows. The expected failure became a row of the table of removals | Stricter |
+| `write-table.test.ts` | HTTP sends `knows`. A delete of unknown fields may be refused before the leader aborts the commit, as a put could | Yes |
+| `ChangesTest` | A feed of a missing consumer with a bad position gives 404, and no longer 400 | Yes |
+| `ParsedBodyTest`, `EntryScanTest` | They call the new signatures | Yes |
+| The React page's lost answer | It waits for "Finding out", since a notice now shows from the start | Yes |

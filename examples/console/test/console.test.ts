@@ -199,7 +199,6 @@ test('a move and a change of the schedule that get no answer stay marked, until 
   expect(await cy.page.locator(`.box.pending[data-number="${number}"]`).count()).toBe(1);
   expect(await cy.page.locator('.destination').count()).toBe(1);
   expect(await warnsOfLeaving()).toBe(true);
-  await cy.page.screenshot({ path: '/tmp/http/console.png' });
   cy.link.heal();
 
   await expect.poll(() => cy.lastMove(), patiently).toMatch(/Confirmed.*no answer came in time/);

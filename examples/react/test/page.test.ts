@@ -133,7 +133,6 @@ test('of two overlapping calls, the one that was not saved is named, and stays s
   await expect.poll(notices).toEqual([expect.stringContaining('Arrival of SECOND: not saved')]);
   await page.locator('li', { hasText: 'FIRST' }).waitFor();
   expect(await page.locator('li', { hasText: 'SECOND' }).count()).toBe(0);
-  await page.screenshot({ path: '/tmp/http/react.png' });
 });
 
 test('a plate is taken once, without its spaces, and a second arrival is explained', async () => {

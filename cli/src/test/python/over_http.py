@@ -182,6 +182,8 @@ class OverHttp(unittest.TestCase):
 
     def test_feed(self) -> None:
         consumer = {"consumer": "billing", "pattern": self.share}
+        self.assertIn("POST /v1/consumers", self.hawser.get("feed", **consumer)["error"])
+        self.assertEqual([self.hawser.post("consumers", **consumer)["status"] for _ in range(2)], [201, 409])
         self.write(self.at(key="A", value="one\n\ndata: two"), label="first")
         with closing(Gateway()) as reader:
             with closing(Gateway()) as proxy:
@@ -195,8 +197,14 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(self.hawser.post("acknowledge", **consumer, position=first["position"])["status"], 200)
         with closing(Gateway()) as reader:
             self.assertEqual(next(reader.events(**consumer))["label"], "second")
-        self.hawser.headers["Last-Event-ID"] = second["position"]
-        self.assertEqual(next(self.hawser.events(**consumer))["label"], "third")
+        with closing(Gateway()) as reader:
+            reader.headers["Last-Event-ID"] = second["position"]
+            self.assertEqual(next(reader.events(**consumer))["label"], "third")
+
+        for _ in range(2):
+            self.assertEqual(self.hawser.post("remove-consumer", consumer="billing")["status"], 200)
+        self.assertEqual(self.hawser.post("acknowledge", **consumer, position=first["position"])["status"], 404)
+        self.assertEqual(self.hawser.get("feed", **consumer)["status"], 404)
 
     def test_rights(self) -> None:
         self.hawser.headers["Authorization"] = "Bearer " + READER
@@ -212,6 +220,7 @@ class OverHttp(unittest.TestCase):
         commit_id = self.hawser.get("id")["id"]
         self.write(self.at(key="A", value="secret"), id=commit_id)
         consumer = {"consumer": "payroll", "pattern": self.share}
+        self.hawser.post("consumers", **consumer)
         with closing(Gateway()) as reader:
             position = next(reader.events(**consumer))["position"]
         self.write(self.at(key="B", value={"number": "secret"}))
@@ -225,6 +234,9 @@ class OverHttp(unittest.TestCase):
             "get id": ({}, {"status": 200}),
             "post commit": ({"id": commit_id, "writes": [self.at(key="A", op="delete")]}, {"status": 403}),
             "post resolve": ({"id": commit_id}, {"status": 403}),
+            "post consumers": ({**consumer, "consumer": "spy"}, {"status": 403}),
+            # It is not told of consumers that it may not read, and removes nothing.
+            "post remove-consumer": ({"consumer": "payroll"}, {"status": 200}),
             "get feed": (consumer, {"status": 403}),
             "post acknowledge": ({**consumer, "position": position}, {"status": 403}),
         }
@@ -246,6 +258,7 @@ class OverHttp(unittest.TestCase):
 
     def test_flaws(self) -> None:
         good = self.at(key="A", value=1)
+        self.hawser.post("consumers", consumer="audit", pattern=self.share)
         for answer, status, text in [
             (self.hawser.commit(good, self.at(key="B")), 400, 'writes[1]: "value" is missing'),
             (self.hawser.commit(good, only_if=[self.at(key="A")]), 400, '"version"'),
@@ -262,6 +275,7 @@ class OverHttp(unittest.TestCase):
             (self.hawser.get("entries", **self.at(limit=0)), 400, '"limit"'),
             (self.hawser.get("entries", **self.at(next="00")), 400, '"next"'),
             (self.hawser.get("feed", consumer="audit", pattern=self.share, after="7"), 400, "position"),
+            (self.hawser.get("feed", consumer="audit", pattern=self.share, start="now"), 400, "POST /v1/consumers"),
             (self.hawser.get("commit"), 404, "openapi.json"),
         ]:
             with self.subTest(text):

@@ -124,7 +124,7 @@ class ChangesTest {
         for (String position : List.of("soon", ofAnotherCluster)) {
             changes("stray", "*", "--after", position).failed();
             assertThat(get("feed?consumer=stray&pattern=*&after=" + position).statusCode())
-                    .isEqualTo(400);
+                    .isEqualTo(404);
         }
 
         assertThat(hawser("consumers", "-c", cluster.addresses()).succeeded()).doesNotContain("stray");

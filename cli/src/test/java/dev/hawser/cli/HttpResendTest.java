@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import okhttp3.OkHttpClient;
 import okhttp3.Request;
@@ -157,6 +158,28 @@ class HttpResendTest {
             } while (status(answer) == 429 || answer.at("/first/outcome").asText().equals("committed"));
 
             assertUsed(answer, "expired");
+        }
+    }
+
+    /** Each request has a connection of its own, as with curl. */
+    @Test
+    void besideALostGroupCommitsGoOnAndAnAbortClaimsNoOutcome() {
+        try (var split = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3).spreadShares())) {
+            String gateway = split.address(1);
+            send(gateway, "shares", "{\"share\":\"" + share + "\"}");
+            split.stopServer(split.connect().locate(share).group() == 3 ? 2 : 3);
+            Supplier<JsonNode> commit = () -> {
+                String id = send(gateway, "id", null).get("id").asText();
+                HTTP.connectionPool().evictAll();
+                return send(gateway, "commit", add(id, true));
+            };
+
+            JsonNode committed = commit.get();
+            JsonNode aborted = commit.get();
+
+            assertThat(status(committed)).as("%s", committed).isEqualTo(200);
+            assertThat(status(aborted)).as("%s", aborted).isEqualTo(409);
+            assertThat(aborted.has("outcome")).isFalse();
         }
     }
 

@@ -126,11 +126,6 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate
         return ask(number -> new ToGateway.RestoreConsumer(number, backup, consumer));
     }
 
-    /** Fails unless the text is a position of this cluster. Opening a feed may create its consumer, so a request's position is checked first. */
-    public CompletableFuture<?> checkPosition(String position) {
-        return ask(ToGateway.ListConsumers::new).thenApply(known -> new Positions(known.history()).parse(position));
-    }
-
     /** Finds the id of the cluster in which the history began, which a recovery keeps. */
     public CompletableFuture<Long> history() {
         return ask(ToGateway.ListConsumers::new).thenApply(ToProcess.Consumers::history);

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.AccessDeniedException;
+import dev.hawser.ConsumerExistsException;
 import dev.hawser.HawserException;
+import dev.hawser.NoSuchConsumerException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.NotRetainedException;
 import dev.hawser.Outcome;
@@ -81,6 +83,10 @@ record Answer(int status, ObjectNode body, List<Supplier<JsonNode>> items) {
             return error(409, message);
         } else if (failure instanceof Removals.UnknownFieldException unknown) {
             return new Answer(400, object().put("error", message).set("knows", unknown.knows));
+        } else if (failure instanceof NoSuchConsumerException) {
+            return error(404, message + " Over HTTP, POST /v1/consumers creates one.");
+        } else if (failure instanceof ConsumerExistsException) {
+            return error(409, message + " If this request was resent, its first copy may have created it.");
         } else if (failure instanceof AccessDeniedException) {
             return error(403, message);
         } else if (failure instanceof NoSuchShareException || failure instanceof ShareDeletedException) {

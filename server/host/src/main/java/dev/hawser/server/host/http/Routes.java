@@ -8,6 +8,7 @@ import dev.hawser.Share;
 import dev.hawser.TransactionId;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.server.json.TypedJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,12 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
             case "POST /v1/resolve" ->
                 hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id")))
                         .thenApply(fate -> Answer.ok(CommitAnswer.toJson(fate)));
-            case "GET /v1/feed" -> follow(arguments.only("consumer", "pattern", "start", "after"), lastEventId);
+            case "POST /v1/consumers" -> createConsumer(arguments.only("consumer", "pattern", "start"));
+            case "POST /v1/remove-consumer" ->
+                hawser.feeds()
+                        .remove(arguments.only("consumer").text("consumer"))
+                        .thenApply(wasThere -> Answer.ok(Answer.object()));
+            case "GET /v1/feed" -> follow(arguments, lastEventId);
             case "POST /v1/acknowledge" -> acknowledge(arguments.only("consumer", "pattern", "position"));
             default ->
                 CompletableFuture.completedFuture(
@@ -62,8 +68,10 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
 
     /** Once the stream has begun, it is the whole answer, and so the future never completes. */
     private CompletableFuture<Answer> follow(Arguments query, @Nullable String lastEventId) {
+        TypedJson.require(!query.has("start"), "give \"start\" to POST /v1/consumers, which creates a consumer");
+        query.only("consumer", "pattern", "after");
         String after = lastEventId == null && query.has("after") ? query.text("after") : lastEventId;
-        return open(query, after).thenCompose(feed -> {
+        return open(query).thenCompose(feed -> {
             if (after != null) {
                 feed.seek(after);
             }
@@ -74,19 +82,19 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
 
     private CompletableFuture<Answer> acknowledge(Arguments body) {
         String position = body.text("position");
-        return open(body, position)
+        return open(body)
                 .thenCompose(feed -> feed.acknowledgeAsync(position))
                 .thenApply(kept -> Answer.ok(Answer.object()));
     }
 
-    private CompletableFuture<FeedReader> open(Arguments arguments, @Nullable String position) {
-        Feed.Start start =
-                arguments.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
-        String consumer = arguments.text("consumer");
-        String pattern = arguments.text("pattern");
-        CompletableFuture<?> checked = position == null
-                ? CompletableFuture.completedFuture(true)
-                : hawser.feeds().checkPosition(position);
-        return checked.thenCompose(unused -> hawser.feeds().openOrCreate(consumer, pattern, start));
+    private CompletableFuture<Answer> createConsumer(Arguments body) {
+        Feed.Start start = body.choice("start", "oldest", "now").equals("now") ? Feed.Start.NOW : Feed.Start.OLDEST;
+        return hawser.feeds()
+                .create(body.text("consumer"), body.text("pattern"), start)
+                .thenApply(feed -> new Answer(201, Answer.object().put("consumer", body.text("consumer"))));
+    }
+
+    private CompletableFuture<FeedReader> open(Arguments arguments) {
+        return hawser.feeds().open(arguments.text("consumer"), arguments.text("pattern"));
     }
 }
