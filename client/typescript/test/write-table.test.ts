@@ -242,7 +242,9 @@ test.for(ROWS)(
     // HTTP has no process that could have met a field, so it guards only removals. It refuses one before a leader finds a list's key absent.
     const drops = (i: number) =>
       program === 'older' &&
-      cases[i]!.writes.some(([action, key]) => /^(put|delete|replaceInList|removeFromList)$/.test(action) && key === 'newer');
+      cases[i]!.writes.some(
+        ([action, key]) => /^(put|delete|replaceInList|removeFromList)$/.test(action) && key === 'newer',
+      );
     const isAlsoAborted = (i: number) => drops(i) && http[i]!.ending === 'refused' && expected[i]!.ending === 'aborted';
     const ofHttp = expected.map((one, i) => (isAlsoAborted(i) ? { ...one, ending: 'refused' } : one));
     const isForHttp = (_: unknown, i: number) => http[i]!.ending !== 'impossible' && expected[i]!.ending !== 'refused';

@@ -77,7 +77,8 @@ class HttpResendTest {
         assertUsed(answer, "committed");
         assertThat(answer.at("/first/time").longValue())
                 .isPositive()
-                .isEqualTo(at(3, "resolve", "{\"id\":\"" + id + "\"}").get("time").longValue());
+                .isEqualTo(
+                        at(3, "resolve", "{\"id\":\"" + id + "\"}").get("time").longValue());
         assertThat(count()).isEqualTo(1);
     }
 
@@ -155,7 +156,8 @@ class HttpResendTest {
             JsonNode answer;
             do {
                 answer = send(gateway, "commit", body);
-            } while (status(answer) == 429 || answer.at("/first/outcome").asText().equals("committed"));
+            } while (status(answer) == 429
+                    || answer.at("/first/outcome").asText().equals("committed"));
 
             assertUsed(answer, "expired");
         }
@@ -164,7 +166,8 @@ class HttpResendTest {
     /** Each request has a connection of its own, as with curl. */
     @Test
     void besideALostGroupCommitsGoOnAndAnAbortClaimsNoOutcome() {
-        try (var split = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3).spreadShares())) {
+        try (var split =
+                TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3).spreadShares())) {
             String gateway = split.address(1);
             send(gateway, "shares", "{\"share\":\"" + share + "\"}");
             split.stopServer(split.connect().locate(share).group() == 3 ? 2 : 3);
@@ -199,7 +202,10 @@ class HttpResendTest {
     }
 
     private static void assertUsed(JsonNode answer, String fate) {
-        assertThat(List.of(status(answer), answer.path("outcome").asText(), answer.at("/first/outcome").asText()))
+        assertThat(List.of(
+                        status(answer),
+                        answer.path("outcome").asText(),
+                        answer.at("/first/outcome").asText()))
                 .as("%s", answer)
                 .isEqualTo(List.of(508, "used", fate));
     }
@@ -211,7 +217,9 @@ class HttpResendTest {
     }
 
     private long count() {
-        return at(1, "entry?kind=counter&collection=moves&share=" + share, null).path("value").asLong();
+        return at(1, "entry?kind=counter&collection=moves&share=" + share, null)
+                .path("value")
+                .asLong();
     }
 
     private static String newId() {

@@ -97,7 +97,11 @@ class CrowdsTest {
                         "{\"share\":\"posts\",\"collection\":\"c\",\"key\":\"%d\",\"value\":%s}".formatted(key, value))
                 .collect(Collectors.joining(",", "{\"id\":\"ID\",\"writes\":[", "]}"));
 
-        assertThat(atOnce(40, i -> statusOf(request("commit").POST(HttpRequest.BodyPublishers.ofString(body.replace("ID", service.newTransactionId().toString()))))))
+        assertThat(atOnce(
+                        40,
+                        i -> statusOf(request("commit")
+                                .POST(HttpRequest.BodyPublishers.ofString(body.replace(
+                                        "ID", service.newTransactionId().toString()))))))
                 .contains(200)
                 .isSubsetOf(200, 429, 503);
         service.delete("posts");

@@ -242,7 +242,9 @@ final class LargestRequests {
                 new HttpRow("GET /v1/entries", "share=plans&collection=slots&limit=1000"),
                 new HttpRow("GET /v1/find", "index=vessels&value=Emma"),
                 new HttpRow("GET /v1/id", ""),
-                new HttpRow("POST /v1/commit", "{\"id\":\"ID\",\"writes\":[" + String.join(",", many(3, write::formatted)) + "]}"),
+                new HttpRow(
+                        "POST /v1/commit",
+                        "{\"id\":\"ID\",\"writes\":[" + String.join(",", many(3, write::formatted)) + "]}"),
                 new HttpRow("POST /v1/resolve", "{\"id\":\"ID\"}"),
                 new HttpRow("POST /v1/consumers", "{\"consumer\":\"ID\",\"pattern\":\"plans\"}"),
                 new HttpRow("POST /v1/remove-consumer", "{\"consumer\":\"%s\"}".formatted("c".repeat(100))),

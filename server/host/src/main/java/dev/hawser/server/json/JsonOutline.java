@@ -114,7 +114,8 @@ public final class JsonOutline {
             while (in.nextToken() == JsonToken.FIELD_NAME) {
                 String name = in.currentName();
                 in.nextToken();
-                if (object.replace(name, node(name.equals("key") || name.equals("value") || name.equals("knows"))) != null) {
+                if (object.replace(name, node(name.equals("key") || name.equals("value") || name.equals("knows")))
+                        != null) {
                     throw duplicate(in, name);
                 }
             }

@@ -9,8 +9,6 @@ import dev.hawser.HawserException;
 import dev.hawser.NoSuchConsumerException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.NotRetainedException;
-import dev.hawser.Outcome;
-import dev.hawser.Resolution;
 import dev.hawser.ShareDeletedException;
 import dev.hawser.ShareUnavailableException;
 import dev.hawser.UnavailableException;

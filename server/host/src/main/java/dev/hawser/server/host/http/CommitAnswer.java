@@ -96,9 +96,12 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
     static ObjectNode toJson(Resolution fate) {
         ObjectNode json = Answer.object();
         if (fate instanceof Resolution.Committed committed) {
-            ArrayNode values =
-                    json.put("outcome", "committed").put("time", committed.time()).putArray("values");
-            committed.results().forEach(result -> values.add(Reads.VALUES.ofObject(((ReturnedFields) result).encoded())));
+            ArrayNode values = json.put("outcome", "committed")
+                    .put("time", committed.time())
+                    .putArray("values");
+            committed
+                    .results()
+                    .forEach(result -> values.add(Reads.VALUES.ofObject(((ReturnedFields) result).encoded())));
             return json;
         }
         return json.put(

@@ -21,13 +21,12 @@ import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +61,9 @@ final class CommitRequest {
                 "a commit needs an \"id\", so that it is made once even if a library resends it. GET /v1/id gives one");
         id = TransactionId.parse(body.text("id"));
         TypedJson.require(TransactionIds.isWellFormed(id), "no commit can have this \"id\". GET /v1/id gives one");
-        options = TransactionOptions.labelled(body.text("label", "")).untilDurable().withId(id);
+        options = TransactionOptions.labelled(body.text("label", ""))
+                .untilDurable()
+                .withId(id);
         addAll("if", body.list("if", MAX_CONDITIONS), this::addCondition);
         List<Arguments> writes = body.list("writes", MAX_WRITES);
         TypedJson.require(!writes.isEmpty(), "\"writes\" must have at least one write");
@@ -80,14 +81,14 @@ final class CommitRequest {
                 .thenComposeAsync(
                         found -> {
                             written.forEach(entry -> objects.put(entry, shares.withGenerations(entry.object())));
-var removals = new Removals();
-effects.forEach(effect -> effect.accept(removals));
+                            var removals = new Removals();
+                            effects.forEach(effect -> effect.accept(removals));
                             ids.handTo(hawser, id);
                             return hawser.runAsync(options, tx -> takeSteps(tx, removals));
                         },
                         claim)
                 .handle(new CommitAnswer(hawser, id)::to)
-.thenCompose(answer -> answer);
+                .thenCompose(answer -> answer);
     }
 
     private void takeSteps(Transaction tx, Removals removals) {
@@ -117,7 +118,9 @@ effects.forEach(effect -> effect.accept(removals));
         JsonNode version = condition.members().path("version");
         // Some generated clients leave a null out.
         TypedJson.require(
-                condition.members().path("absent").booleanValue() ? !version.isTextual() : version.isTextual() || version.isNull(),
+                condition.members().path("absent").booleanValue()
+                        ? !version.isTextual()
+                        : version.isTextual() || version.isNull(),
                 "\"version\" must be that of a read. For an entry that must be absent, give null, or \"absent\": true");
         JsonEntry place = JsonEntry.ofPlace(condition.members().without(List.of("version", "absent")));
         CollectionKey collection = place.collection();
@@ -156,9 +159,11 @@ effects.forEach(effect -> effect.accept(removals));
             effects.add(removals -> removals.addToQueue(objectOf(entry)));
         } else if (operation.equals("append")) {
             effects.add(removals -> removals.addToList(entry.share(), key, objectOf(entry)));
-        } else if (collection.kind() != CollectionKind.COUNTER && !collection.kind().isSet()) {
+        } else if (collection.kind() != CollectionKind.COUNTER
+                && !collection.kind().isSet()) {
             boolean drops = operation.equals("overwrite") || operation.equals("discard");
-            effects.add(removals -> removals.add(entry.share(), key, deletes ? null : objectOf(entry), drops ? null : knows));
+            effects.add(removals ->
+                    removals.add(entry.share(), key, deletes ? null : objectOf(entry), drops ? null : knows));
         }
         add(
                 entry,
@@ -180,7 +185,8 @@ effects.forEach(effect -> effect.accept(removals));
                 : knowsByText.computeIfAbsent(knows.toString(), text -> {
                     knowsChars += text.length();
                     TypedJson.require(
-                            knowsChars <= MAX_KNOWS_CHARS, "the different \"knows\" of a commit may take 64 KiB together");
+                            knowsChars <= MAX_KNOWS_CHARS,
+                            "the different \"knows\" of a commit may take 64 KiB together");
                     return FieldNames.parse(text);
                 });
     }

@@ -6,18 +6,17 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
-import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.lookup.Extract;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.json.TypedJson;
-import java.util.HexFormat;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +114,8 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
     }
 
     /** Returns the least range that has all those of the keys which lie in the given one, or null if none does. */
-    @Nullable KeyRange narrow(@Nullable KeyRange range) {
+    @Nullable
+    KeyRange narrow(@Nullable KeyRange range) {
         List<KeyRange> parts = range == null ? List.of() : keys.within(range);
         return parts.isEmpty()
                 ? null

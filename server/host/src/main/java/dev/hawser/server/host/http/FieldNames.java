@@ -54,8 +54,8 @@ final class FieldNames {
 
     ArrayNode toJson() {
         ArrayNode list = JsonNodeFactory.instance.arrayNode();
-        names.forEach((name, inside) ->
-                list.add(inside.names.isEmpty() ? list.textNode(name) : list.objectNode().set(name, inside.toJson())));
+        names.forEach((name, inside) -> list.add(
+                inside.names.isEmpty() ? list.textNode(name) : list.objectNode().set(name, inside.toJson())));
         return list;
     }
 

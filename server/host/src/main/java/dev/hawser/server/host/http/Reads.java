@@ -23,12 +23,10 @@ import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.values.Values;
-import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -61,7 +59,18 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     }
 
     CompletableFuture<Answer> entries(Arguments query) {
-        query.only("share", "collection", "kind", "from", "fromJson", "to", "toJson", "limit", "backwards", "next", "whole");
+        query.only(
+                "share",
+                "collection",
+                "kind",
+                "from",
+                "fromJson",
+                "to",
+                "toJson",
+                "limit",
+                "backwards",
+                "next",
+                "whole");
         String share = query.text("share");
         CollectionKey list = CollectionKey.of(query.text("collection"), CollectionKind.LIST);
         String kind = query.choice("kind", "map", "set", "counter", "queue", "list");
@@ -140,7 +149,8 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
     }
 
     /** Only a bound tells the type of the keys. Without one, the range has all collections of the name. */
-    private static @Nullable KeyRange rangeOf(Arguments query, KeyRange namesakes, boolean backwards, EntryScan.@Nullable Next resumed) {
+    private static @Nullable KeyRange rangeOf(
+            Arguments query, KeyRange namesakes, boolean backwards, EntryScan.@Nullable Next resumed) {
         Key from = boundOf(query, "from");
         Key to = boundOf(query, "to");
         Key bound = from != null ? from : to;
@@ -186,8 +196,7 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                         return reader.pages();
                     })
                     .limitedBy(bytes -> {
-                        TypedJson.require(
-                                bytes <= MAX_WHOLE_BYTES, "more than 8 MiB cannot be read whole over HTTP");
+                        TypedJson.require(bytes <= MAX_WHOLE_BYTES, "more than 8 MiB cannot be read whole over HTTP");
                         claim.hold(bytes + Extract.FULL_BYTES);
                     })
                     .start(claim);

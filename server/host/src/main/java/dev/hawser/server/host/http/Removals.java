@@ -154,7 +154,8 @@ final class Removals {
         if (stored == null || LostFields.of(stored, null, removal.knows, 1).isEmpty()) {
             return Finding.HARMLESS;
         }
-        boolean isKept = LostFields.of(stored, removal.successor, removal.knows, 1).isEmpty();
+        boolean isKept =
+                LostFields.of(stored, removal.successor, removal.knows, 1).isEmpty();
         return new Finding(isKept ? Need.SUCCESSOR : Need.COPY, values.get(ByteBuffer.wrap(stored)));
     }
 

@@ -23,8 +23,8 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
             case "GET /v1/entries" -> new Reads(hawser, caller.claim()).entries(arguments);
             case "GET /v1/find" -> new Reads(hawser, caller.claim()).find(arguments);
             case "GET /v1/id" ->
-                CompletableFuture.completedFuture(Answer.ok(
-                        Answer.object().put("id", ids.mint(hawser).toString())));
+                CompletableFuture.completedFuture(
+                        Answer.ok(Answer.object().put("id", ids.mint(hawser).toString())));
             case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser, ids, caller.claim());
             case "POST /v1/resolve" ->
                 hawser.resolveAsync(TransactionId.parse(arguments.only("id").text("id")))

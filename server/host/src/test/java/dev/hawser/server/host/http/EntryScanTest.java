@@ -2,8 +2,6 @@ package dev.hawser.server.host.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.client.raw.PartialCopy;
-import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;

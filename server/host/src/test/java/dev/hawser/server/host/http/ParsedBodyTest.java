@@ -106,7 +106,8 @@ class ParsedBodyTest {
     }
 
     private static String commitOf(String key, String value) {
-        return "{\"id\":\"00000000-0000000000000001-0000000000000001\",\"writes\":[{\"share\":\"s\",\"collection\":\"c\",\"key\":" + key + ",\"value\":" + value + "}]}";
+        return "{\"id\":\"00000000-0000000000000001-0000000000000001\",\"writes\":[{\"share\":\"s\",\"collection\":\"c\",\"key\":"
+                + key + ",\"value\":" + value + "}]}";
     }
 
     private static byte[] objectOf(String value) {
