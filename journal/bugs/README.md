@@ -87,7 +87,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An element that is rebuilt in another list of its record loses its unknown fields](an-element-is-rebuilt-in-another-list.md) | none | lost data | fixed |
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
-| [An HTTP commit drops a field that another of its entries also has](an-http-batch-drops-a-field-that-a-neighbour-has.md) | none | lost data | open |
+| [An HTTP commit drops a field that another of its entries also has](an-http-batch-drops-a-field-that-a-neighbour-has.md) | none | lost data | fixed |
 | [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
@@ -242,6 +242,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An export marks a reference as deleted that was live at its moment](an-export-marks-a-live-reference-as-deleted.md) | none | wrong answer | fixed |
 | [An HTTP page is of two moments if its first entry is in doubt](an-http-page-is-of-two-moments-beside-a-doubt.md) | a tester | wrong answer | fixed |
+| [A commit that an HTTP library resends is told that nothing was written](an-http-resend-is-told-nothing-was-written.md) | a tester | wrong answer | fixed |
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
@@ -276,6 +277,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`history --until` says that nothing changed in the span that a recovery has lost](history-until-hides-a-recoverys-loss.md) | history-until-hides-a-recoverys-loss | wrong answer | fixed |
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
+| [The pages of an HTTP listing show a container twice](http-pages-show-a-container-twice.md) | a tester | wrong answer | fixed |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
@@ -293,6 +295,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
 | [`status` says for ever that a group is electing, when it has no majority](status-says-that-a-stopped-group-is-electing.md) | none | wrong answer | fixed |
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
+| [The example pages mix up the outcomes of their calls](the-example-pages-mix-up-outcomes.md) | a tester | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
 | [The PostgreSQL mirror ignores a deleted yard](the-mirror-keeps-the-containers-of-a-deleted-yard.md) | none | wrong answer | fixed |
 | [The PostgreSQL mirror keeps a deleted yard's container that had left its slot and come back](the-mirror-misses-a-container-that-came-back.md) | none | wrong answer | fixed |
@@ -434,6 +437,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A long list of shares costs a slow process its session](long-reply-taken-for-silence.md) | K19 | hang | fixed |
 | [Many consumers of a large object stall the feed](many-consumers-of-a-large-object-stall-the-feed.md) | none | hang | fixed |
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
+| [Behind nginx, the HTTP feed delivers nothing](nginx-holds-back-the-http-feed.md) | a tester | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
