@@ -19,6 +19,8 @@ final class JobQueue {
     /** A new JVM must load and compile everything again, so a worker keeps to its module unless a job is this much longer. */
     private static final double WORTH_A_NEW_JVM_SECONDS = 30;
 
+    private static final String SIMULATION = "verify/simulation";
+
     private final List<Job> jobs = new ArrayList<>();
 
     synchronized void add(String module, List<TestMethod> methods, Times times) {
@@ -65,13 +67,20 @@ final class JobQueue {
         }
     }
 
-    /** Takes the next job, and prefers one that needs no new JVM. */
-    synchronized Optional<Job> take(Predicate<Job> fitsPresentJvm) {
-        Optional<Job> next = jobs.stream()
+    /**
+     * Takes the longest job of the wanted kind, or of the other once that is used up. The longest jobs nearly all start
+     * real servers, and would starve each other if every worker began with one.
+     */
+    synchronized Optional<Job> take(boolean wantsSimulated, Predicate<Job> fitsPresentJvm) {
+        List<Job> wanted = jobs.stream()
+                .filter(job -> job.module().equals(SIMULATION) == wantsSimulated)
+                .toList();
+        List<Job> choice = wanted.isEmpty() ? jobs : wanted;
+        Optional<Job> next = choice.stream()
                 .filter(job -> fitsPresentJvm.test(job)
-                        && job.seconds() + WORTH_A_NEW_JVM_SECONDS > jobs.get(0).seconds())
+                        && job.seconds() + WORTH_A_NEW_JVM_SECONDS > choice.get(0).seconds())
                 .findFirst()
-                .or(() -> jobs.stream().findFirst());
+                .or(() -> choice.stream().findFirst());
         next.ifPresent(jobs::remove);
         return next;
     }

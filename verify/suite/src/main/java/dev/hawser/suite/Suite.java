@@ -5,7 +5,6 @@ import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -14,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds the tests of the modules that Maven has built, runs each once, and reports. Nothing is ever run again. */
 public final class Suite {
@@ -62,7 +62,7 @@ public final class Suite {
             failures.add("No test matches '" + wanted + "'.");
         }
         out.printf("Running %d jobs in %d JVMs.%n", queue.size(), workers);
-        inParallel(Collections.nCopies(workers, this::work));
+        inParallel(IntStream.range(0, workers).<Callable<Boolean>>mapToObj(index -> () -> work(index % 2 == 0)).toList());
 
         skips.forEach(skip -> out.println("SKIPPED " + skip));
         failures.forEach(failure -> out.println("FAILED " + failure));
@@ -97,15 +97,15 @@ public final class Suite {
         }
     }
 
-    private boolean work() throws IOException {
-        Optional<Job> job = queue.take(any -> false);
+    private boolean work(boolean wantsSimulated) throws IOException {
+        Optional<Job> job = queue.take(wantsSimulated, any -> false);
         while (job.isPresent()) {
             try (var worker = new Worker(root, job.get().module())) {
                 boolean isClean;
                 do {
                     // What a failed test leaves behind must not make the next one fail.
                     isClean = run(worker, job.get());
-                    job = queue.take(worker::canRun);
+                    job = queue.take(wantsSimulated, worker::canRun);
                 } while (isClean && job.isPresent() && worker.canRun(job.get()));
             }
         }
