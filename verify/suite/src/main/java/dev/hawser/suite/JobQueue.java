@@ -78,7 +78,8 @@ final class JobQueue {
         List<Job> choice = wanted.isEmpty() ? jobs : wanted;
         Optional<Job> next = choice.stream()
                 .filter(job -> fitsPresentJvm.test(job)
-                        && job.seconds() + WORTH_A_NEW_JVM_SECONDS > choice.get(0).seconds())
+                        && job.seconds() + WORTH_A_NEW_JVM_SECONDS
+                                > choice.get(0).seconds())
                 .findFirst()
                 .or(() -> choice.stream().findFirst());
         next.ifPresent(jobs::remove);

@@ -62,7 +62,9 @@ public final class Suite {
             failures.add("No test matches '" + wanted + "'.");
         }
         out.printf("Running %d jobs in %d JVMs.%n", queue.size(), workers);
-        inParallel(IntStream.range(0, workers).<Callable<Boolean>>mapToObj(index -> () -> work(index % 2 == 0)).toList());
+        inParallel(IntStream.range(0, workers)
+                .<Callable<Boolean>>mapToObj(index -> () -> work(index % 2 == 0))
+                .toList());
 
         skips.forEach(skip -> out.println("SKIPPED " + skip));
         failures.forEach(failure -> out.println("FAILED " + failure));
