@@ -57,6 +57,8 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [rejoining](rejoining.md) | When may a replica with an old or empty disk vote again? |
 | [votes-and-witnesses](votes-and-witnesses.md) | Which disks may vote, and who may say that a group has lost commits? |
 | [deleting-the-force](deleting-the-force.md) | What went with `force-rejoin`, and what had to stay? |
+| [generated-codecs](generated-codecs.md) | Where is a message described, and how does it gain a field? |
+| [leaving-old-versions](leaving-old-versions.md) | How does a server tell a cluster that has not switched from one that was stopped on old folders? |
 | [tidying](tidying.md) | Why did the code grow, how much of it was dead, and why do the codecs stay written out? |
 | [returning-servers](returning-servers.md) | Why did a server's return cost more than its loss? |
 | [slow-spells](slow-spells.md) | How is a cluster that is slow for a moment told from one that is overloaded? |

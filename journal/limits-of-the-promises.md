@@ -49,7 +49,7 @@ The manual of 0.4.0 limited its promises in 42 places. A limit is a bug if it lo
 
 ## What is kept for earlier releases
 
-Nothing is kept only so that old programs run, and no API is deprecated. The clients' protocol and the cluster's format both begin at version 8, which a rolling upgrade from 0.4.0 needs.
+Nothing is kept only so that old programs run, and no API is deprecated. The clients' protocol and the cluster's format both begin at the newest version of the release before, which a rolling upgrade needs.
 
 | Code | The stored data that needs it |
 |---|---|

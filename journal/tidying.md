@@ -81,6 +81,8 @@ Older pages of this journal use the old words. The benchmarks' floor and the met
 
 ## Why the codecs stay written out
 
+This was replaced by [generated-codecs](generated-codecs.md).
+
 [DerivedCodec.java](tidying/DerivedCodec.java) derives an encoder from each record's components, and compares its bytes on the specimens of `FormatsTest`, at 96ddfe8e.
 
 | | Written out | Derived by reflection |

@@ -122,7 +122,7 @@ const toGateway: ToGateway[] = [
           { from: 301, to: 1000 },
         ],
       },
-      parts: [],
+      parts,
     },
   },
   {

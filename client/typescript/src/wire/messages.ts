@@ -1,6 +1,7 @@
 // Generated from the records ToGateway and ToProcess in core/kernel, whose comments say what the messages mean. Do not edit.
 import { MalformedError, type Reader } from '../kernel/reader.js';
 import type { Writer } from '../kernel/writer.js';
+import * as optionals from './optional-fields.js';
 import * as values from './values.js';
 
 export interface ClosedShare {
@@ -517,6 +518,7 @@ export type ToProcess =
   | { kind: 'formUse'; share: number; form: values.KeyForm; isInUse: boolean };
 
 export function readToProcess(input: Reader): ToProcess {
+  optionals.read(input);
   const kind = input.byte();
   switch (kind) {
     case 1:

@@ -1,5 +1,7 @@
 package dev.hawser.codegen;
 
+import javax.lang.model.element.ElementKind;
+import java.util.List;
 import javax.lang.model.element.TypeElement;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +74,14 @@ sealed interface Encoding {
     }
 
     /** A constant of an enum. */
-    record Choice(TypeElement type) implements Encoding {}
+    record Choice(TypeElement type) implements Encoding {
+        List<String> constants() {
+            return type.getEnclosedElements().stream()
+                    .filter(member -> member.getKind() == ElementKind.ENUM_CONSTANT)
+                    .map(constant -> constant.getSimpleName().toString())
+                    .toList();
+        }
+    }
 
     /** A list, which the named method of a class reads if there is one. */
     record ListOf(Encoding item, @Nullable String reader) implements Encoding {}

@@ -12,6 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the source of one codec. The code is what one would write by hand: static methods, and no reflection. */
 final class JavaCodec {
+    private static final String READ_OPTIONAL = """
+            OptionalFields optional = OptionalFields.NONE;
+            if (kind == OptionalFields.MARK) {
+                optional = OptionalFields.read(in);
+                kind = in.readByte();
+            }""";
+
     private final Types types;
     private final @Nullable Messages family;
 
@@ -29,8 +36,16 @@ final class JavaCodec {
                 .map(layout -> "if (message instanceof %s one) {\n    %s(one, out);\n} else "
                         .formatted(layout.type(), codec.messageWriter(layout)))
                 .collect(Collectors.joining());
+        String optional = family.layouts().stream()
+                .filter(layout -> !layout.optionalFields().isEmpty())
+                .map(layout -> "if (message instanceof %s one) {\n    %s(one, out);\n}\n".formatted(layout.type(), codec.optionalWriter(layout)))
+                .collect(Collectors.joining());
         String methods = """
                 static void write(%1$s message, ByteWriter out) {
+                %4$s    writeWithoutOptionalFields(message, out);
+                }
+
+                static void writeWithoutOptionalFields(%1$s message, ByteWriter out) {
                 %2$s}
 
                 static %1$s read(ByteReader in) {
@@ -39,7 +54,7 @@ final class JavaCodec {
                 """.formatted(
                         family.type(),
                         (dispatch + "{\n    throw new AssertionError(message + \" must write itself\");\n}").indent(4),
-                        codec.messageReader(family.type()));
+                        codec.messageReader(family.type()), optional.indent(4));
         return codec.file(packageName, family.type(), methods);
     }
 
@@ -96,6 +111,19 @@ final class JavaCodec {
         });
     }
 
+    private String optionalWriter(Layout layout) {
+        return member("writeOptional", layout.type(), () -> {
+            var body = new StringBuilder("ByteWriter gathered = null;\n");
+            for (Layout.Field field : layout.optionalFields()) {
+                String value = "value." + field.name() + "()";
+                body.append("if (%s) { gathered = OptionalFields.add(gathered, %d, field -> { %s }); }\n"
+                        .formatted(isSet(field.encoding(), value), field.tag(), write(field.encoding(), value, "field")));
+            }
+            return "private static void #NAME(%s value, ByteWriter out) {\n%s}\n"
+                    .formatted(layout.type(), (body + "OptionalFields.write(gathered, out);").indent(4));
+        });
+    }
+
     private String fieldsWriter(Layout layout) {
         return member("write", layout.type(), () -> writer(layout, ""));
     }
@@ -139,7 +167,7 @@ final class JavaCodec {
             var cases = new StringBuilder();
             for (Layout layout : all.layouts()) {
                 if (types.isSubtype(layout.type().asType(), type.asType())) {
-                    String arguments = layout.kinds().size() > 1 ? "in, kind" : "in";
+                    String arguments = (layout.kinds().size() > 1 ? "in, kind" : "in") + (layout.optionalFields().isEmpty() ? "" : ", optional");
                     cases.append(
                             "case %s -> %s(%s);\n".formatted(listOf(layout.kinds()), fieldsReader(layout), arguments));
                 }
@@ -151,11 +179,11 @@ final class JavaCodec {
             return """
                     private static %s #NAME(ByteReader in) {
                         int kind = in.readByte();
-                        return switch (kind) {
+                    %s    return switch (kind) {
                     %s        default -> throw new MalformedException("%s" + kind);
                         };
                     }
-                    """.formatted(type, cases.toString().indent(8), refusal);
+                    """.formatted(type, all.reader() == Wire.Reader.LOG ? "" : READ_OPTIONAL.indent(4), cases.toString().indent(8), refusal);
         });
     }
 
@@ -171,19 +199,25 @@ final class JavaCodec {
                             : "_" + longer.otherwise();
                     value = "%s ? %s : %s".formatted(hasField(field), value, absent);
                 }
-                body.append("%s _%s = %s;\n"
-                        .formatted(field.type().toString().replaceAll("@\\S+ ", ""), field.name(), value));
+                body.append("%s = %s;\n".formatted(variableFor(field), value));
             }
-            String arguments =
-                    layout.fields().stream().map(field -> "_" + field.name()).collect(Collectors.joining(", "));
+            for (Layout.Field field : layout.optionalFields()) {
+                body.append("%s = optional.get(%d, in, field -> %s, %s);\n"
+                        .formatted(variableFor(field), field.tag(), read(field.encoding(), "field"), empty(field.encoding())));
+            }
+            String arguments = layout.fields().stream().map(field -> "_" + field.name()).collect(Collectors.joining(", "));
             body.append("var value = new %s(%s);\n".formatted(layout.type(), arguments));
             body.append(layout.isChecked() ? "value.requireWellFormed();\nreturn value;" : "return value;");
             return "private static %s #NAME(ByteReader in%s) {\n%s}\n"
                     .formatted(
                             layout.type(),
-                            layout.kinds().size() > 1 ? ", int kind" : "",
+                            (layout.kinds().size() > 1 ? ", int kind" : "") + (layout.optionalFields().isEmpty() ? "" : ", OptionalFields optional"),
                             body.toString().indent(4));
         });
+    }
+
+    private static String variableFor(Layout.Field field) {
+        return field.type().toString().replaceAll("@\\S+ ", "") + " _" + field.name();
     }
 
     private String read(Encoding encoding, String in) {
@@ -214,7 +248,7 @@ final class JavaCodec {
         if (encoding instanceof Primitive primitive) {
             return primitive.javaEmpty;
         } else if (encoding instanceof Encoding.Choice choice) {
-            return choice.type() + ".values()[0]";
+            return choice.type() + "." + choice.constants().get(0);
         } else if (encoding instanceof Encoding.Own own) {
             return own.type() + ".NONE";
         }

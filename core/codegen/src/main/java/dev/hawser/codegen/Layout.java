@@ -18,8 +18,9 @@ record Layout(TypeElement type, List<Integer> kinds, List<Field> fields, boolean
      * One component.
      *
      * @param kinds the kinds that have it, or none if all do
+     * @param tag that of an optional field, or else 0
      */
-    record Field(String name, TypeMirror type, Encoding encoding, List<Integer> kinds, Wire.@Nullable Longer longer) {
+    record Field(String name, TypeMirror type, Encoding encoding, List<Integer> kinds, Wire.@Nullable Longer longer, int tag) {
         boolean isIn(int kind) {
             return kinds.isEmpty() || kinds.contains(kind);
         }
@@ -29,8 +30,13 @@ record Layout(TypeElement type, List<Integer> kinds, List<Field> fields, boolean
         return type.getSimpleName().toString();
     }
 
+    List<Field> optionalFields() {
+        return fields.stream().filter(field -> field.tag != 0).toList();
+    }
+
+    /** Returns the fields that follow the kind. */
     List<Field> inWrittenOrder() {
-        return fields.stream()
+        return fields.stream().filter(field -> field.tag == 0)
                 .sorted(Comparator.comparing(field -> field.longer == null || !field.longer.first()))
                 .toList();
     }

@@ -19,7 +19,8 @@ import javax.lang.model.util.ElementFilter;
 
 /** Reads layouts from annotated records, by the rules of {@link Wire}. */
 final class Layouts {
-    private static final int HIGHEST_KIND = 254;
+    /** The next marks optional fields. */
+private static final int HIGHEST_KIND = 254;
 
     /** The annotations of classes from other modules cannot be seen. */
     private final Set<? extends Element> compiled;
@@ -51,6 +52,10 @@ final class Layouts {
                 require(kind >= 1 && kind <= HIGHEST_KIND, message, "A kind must be from 1 to " + HIGHEST_KIND);
                 require(taken.add(kind), message, "Another message of " + type + " has the kind " + kind);
             }
+            require(
+                    family.value() != Wire.Reader.LOG || layout.optionalFields().isEmpty(),
+                    message,
+                    "Replicas would differ if one passed over a field. Use @Longer");
             layouts.add(layout);
         }
         layouts.sort(Comparator.comparing(layout -> layout.kinds().get(0)));
@@ -81,11 +86,25 @@ final class Layouts {
         }
         List<Layout.Field> fields = new ArrayList<>();
         List<Integer> having = List.of();
+int lastTag = 0;
         for (RecordComponentElement component : record.getRecordComponents()) {
             Wire.Longer longer = component.getAnnotation(Wire.Longer.class);
             having = longer == null ? having : kinds.subList(kinds.indexOf(longer.value()), kinds.size());
+            Encoding encoding = encodingOf(component);
+            Wire.OptionalField optional = component.getAnnotation(Wire.OptionalField.class);
+            if (optional != null) {
+                require(first != null && longer == null, component, "Only a message can have an optional field, in all its kinds");
+                require(optional.value() > lastTag, component, "The tags of optional fields must rise from 1");
+                require(encoding instanceof Primitive || encoding instanceof Encoding.Choice || encoding instanceof Encoding.ListOf || encoding instanceof Encoding.Maybe, component, "An optional field of this type must be @Nullable");
+                lastTag = optional.value();
+            }
             fields.add(new Layout.Field(
-                    component.getSimpleName().toString(), component.asType(), encodingOf(component), having, longer));
+                    component.getSimpleName().toString(),
+                    component.asType(),
+                    encoding,
+                    optional == null ? having : List.of(),
+                    longer,
+                    optional == null ? 0 : optional.value()));
         }
         return new Layout(record, kinds, fields, hasMethod(record, "requireWellFormed", 0));
     }
@@ -159,7 +178,7 @@ final class Layouts {
                 component,
                 type + " must be a record of this module, or have the methods read and write");
         Layout layout = of(type);
-        require(layout.kinds().size() <= 1, component, "A message of several kinds must be @Whole");
+        require(layout.kinds().size() <= 1 && layout.optionalFields().isEmpty(), component, "A message with several kinds or with optional fields must be @Whole");
         return new Encoding.Inline(layout);
     }
 

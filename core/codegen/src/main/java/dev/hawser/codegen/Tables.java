@@ -52,7 +52,9 @@ final class Tables {
                 .filter(field -> field.isIn(kind))
                 .map(field -> field.name() + ":" + nameOf(field.encoding()))
                 .collect(Collectors.joining(" "));
-        return fields.isEmpty() ? "" : "`" + fields + "`";
+        return (fields.isEmpty() ? "" : "`" + fields + "`") + layout.optionalFields().stream()
+                .map(field -> "<br>[optional](wire-format.md#optional-fields) %d: `%s:%s`".formatted(field.tag(), field.name(), nameOf(field.encoding())))
+                .collect(Collectors.joining());
     }
 
     private String nameOf(Encoding encoding) {
@@ -64,10 +66,7 @@ final class Tables {
         } else if (encoding instanceof Encoding.Choice choice) {
             return listed(
                     choice.type(),
-                    choice.type().getEnclosedElements().stream()
-                            .filter(member -> member.getKind() == ElementKind.ENUM_CONSTANT)
-                            .map(constant -> "`" + constant.getSimpleName() + "`")
-                            .collect(Collectors.joining(", ", "an `enum` of ", "")));
+                    "an `enum` of `" + String.join("`, `", choice.constants()) + "`");
         } else if (encoding instanceof Encoding.ListOf list) {
             return "list<" + nameOf(list.item()) + ">";
         } else if (encoding instanceof Encoding.Maybe maybe) {

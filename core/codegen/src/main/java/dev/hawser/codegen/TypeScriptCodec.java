@@ -28,6 +28,7 @@ final class TypeScriptCodec {
                 // Generated from the records ToGateway and ToProcess in core/kernel, whose comments say what the messages mean. Do not edit.
                 import { MalformedError, type Reader } from '../kernel/reader.js';
                 import type { Writer } from '../kernel/writer.js';
+                import * as optionals from './optional-fields.js';
                 import * as values from './values.js';
 
                 %s
@@ -53,7 +54,7 @@ final class TypeScriptCodec {
     }
 
     private String property(Layout.Field field, boolean isReadOnly) {
-        boolean mayBeAbsent = !field.kinds().isEmpty() || field.encoding() == Primitive.PLUS_ONE;
+        boolean mayBeAbsent = !field.kinds().isEmpty() || field.tag() != 0 || field.encoding() == Primitive.PLUS_ONE;
         return field.name() + (mayBeAbsent ? "?: " : ": ") + typeOf(field.encoding(), isReadOnly);
     }
 
@@ -68,7 +69,7 @@ final class TypeScriptCodec {
         } else if (encoding instanceof Primitive primitive) {
             return primitive.scriptType;
         } else if (encoding instanceof Encoding.Choice choice) {
-            return "(typeof %s)[number]".formatted(constantsOf(choice.type()));
+            return "(typeof %s)[number]".formatted(constantsOf(choice));
         } else if (encoding instanceof Encoding.ListOf list) {
             return (isReadOnly ? "readonly " : "") + typeOf(list.item(), isReadOnly) + "[]";
         } else if (encoding instanceof Encoding.Maybe maybe) {
@@ -77,14 +78,12 @@ final class TypeScriptCodec {
         return encoding instanceof Encoding.Own own ? "values." + own.type().getSimpleName() : "ToGateway";
     }
 
-    private String constantsOf(TypeElement type) {
-        String name = type.toString().replaceFirst("^[a-z0-9.]+", "").replace(".", "_") + "S";
+    private String constantsOf(Encoding.Choice choice) {
+        String name = choice.type().toString().replaceFirst("^[a-z0-9.]+", "").replace(".", "_") + "S";
         return declare(
                 name.toUpperCase(Locale.ROOT),
-                () -> type.getEnclosedElements().stream()
-                        .filter(member -> member.getKind() == ElementKind.ENUM_CONSTANT)
-                        .map(constant -> Pattern.compile("_(.)")
-                                .matcher(constant.getSimpleName().toString().toLowerCase(Locale.ROOT))
+                () -> choice.constants().stream().map(constant -> Pattern.compile("_(.)")
+                                .matcher(constant.toLowerCase(Locale.ROOT))
                                 .replaceAll(next -> next.group(1).toUpperCase(Locale.ROOT)))
                         .collect(Collectors.joining("', '", "const #NAME = ['", "'] as const;\n")));
     }
@@ -102,7 +101,7 @@ final class TypeScriptCodec {
                     ? "const kind = " + kind + ";\nout.byte(kind);\n"
                     : "out.byte(" + kind + ");\n";
             cases.append("case '%s': {\n%s}\n"
-                    .formatted(kindOf(layout), (start + writeFields(layout) + "return out;").indent(2)));
+                    .formatted(kindOf(layout), (writeOptional(layout) + start + writeFields(layout) + "return out;").indent(2)));
         }
         return """
                 export function write%1$s(out: Writer, value: %1$s): Writer {
@@ -112,7 +111,18 @@ final class TypeScriptCodec {
                 """.formatted(family.name(), cases.toString().indent(4));
     }
 
-    private static String isSet(Layout.Field field) {
+    private String writeOptional(Layout layout) {
+        return layout.optionalFields().isEmpty() ? "" : layout.optionalFields().stream()
+                .map(field -> "  [%d, %s ? (out) => %s : undefined],\n".formatted(field.tag(), isSet(field), write(field.encoding(), "value." + field.name() + "!")))
+                .collect(Collectors.joining("", "optionals.write(out, [\n", "]);\n"));
+    }
+
+    private String isSet(Layout.Field field) {
+        if (field.encoding() instanceof Encoding.Maybe) {
+            return "value." + field.name() + " !== undefined";
+        } else if (field.encoding() instanceof Encoding.Choice choice) {
+            return "value.%1$s && value.%1$s !== %2$s[0]".formatted(field.name(), constantsOf(choice));
+        }
         boolean hasLength = field.encoding() instanceof Encoding.ListOf
                 || (field.encoding() instanceof Primitive primitive && primitive.scriptType.equals("Uint8Array"));
         return "value." + field.name() + (hasLength ? "?.length" : "");
@@ -145,7 +155,7 @@ final class TypeScriptCodec {
         } else if (encoding instanceof Primitive primitive) {
             return "out." + primitive.scriptWrite.replace("$", value);
         } else if (encoding instanceof Encoding.Choice choice) {
-            return "out.byte(%s.indexOf(%s))".formatted(constantsOf(choice.type()), value);
+            return "out.byte(%s.indexOf(%s))".formatted(constantsOf(choice), value);
         } else if (encoding instanceof Encoding.ListOf list) {
             return "out.list(%s, (out, item) => %s)".formatted(value, write(list.item(), "item"));
         } else if (encoding instanceof Encoding.Maybe maybe) {
@@ -164,25 +174,26 @@ final class TypeScriptCodec {
         var cases = new StringBuilder();
         for (Layout layout : family.layouts()) {
             for (int kind : layout.kinds()) {
-                cases.append("case %d:\n  return { kind: '%s'%s };\n"
-                        .formatted(
-                                kind,
-                                kindOf(layout),
-                                layout.inWrittenOrder().stream()
-                                        .filter(field -> field.isIn(kind))
-                                        .map(field -> ", " + readProperty(field))
-                                        .collect(Collectors.joining())));
+                String required = layout.inWrittenOrder().stream()
+                        .filter(field -> field.isIn(kind))
+                        .map(field -> ", " + readProperty(field))
+                        .collect(Collectors.joining());
+                String optional = layout.optionalFields().stream()
+                        .map(field -> ", %s: optionals.get(optional, %d, (input) => %s)".formatted(field.name(), field.tag(), read(field.encoding())))
+                        .collect(Collectors.joining());
+                cases.append("case %d:\n  return { kind: '%s'%s%s };\n".formatted(kind, kindOf(layout), required, optional));
             }
         }
         return """
                 export function read%1$s(input: Reader): %1$s {
+                  %3$soptionals.read(input);
                   const kind = input.byte();
                   switch (kind) {
                 %2$s    default:
                       throw new MalformedError(`${kind} is no kind of message`);
                   }
                 }
-                """.formatted(family.name(), cases.toString().indent(4));
+                """.formatted(family.name(), cases.toString().indent(4), family.layouts().stream().allMatch(layout -> layout.optionalFields().isEmpty()) ? "" : "const optional = ");
     }
 
     private String readProperty(Layout.Field field) {
@@ -204,7 +215,7 @@ final class TypeScriptCodec {
         } else if (encoding instanceof Primitive primitive) {
             return primitive.scriptRead.replace("$", "input");
         } else if (encoding instanceof Encoding.Choice choice) {
-            return "input.oneOf(%s)".formatted(constantsOf(choice.type()));
+            return "input.oneOf(%s)".formatted(constantsOf(choice));
         } else if (encoding instanceof Encoding.ListOf list) {
             return "input.list((input) => %s)".formatted(read(list.item()));
         } else if (encoding instanceof Encoding.Maybe maybe) {

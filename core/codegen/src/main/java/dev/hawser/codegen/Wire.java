@@ -23,7 +23,10 @@ import java.lang.annotation.Target;
 public final class Wire {
     private Wire() {}
 
-    /** Marks a sealed interface of messages. Its package gets the class {@code NameCodec}, with the methods {@code read} and {@code write}. */
+    /**
+     * Marks a sealed interface of messages. Its package gets the class {@code NameCodec}, with the methods {@code read}, {@code write} and
+     * {@code writeWithoutOptionalFields}.
+     */
     @Retention(SOURCE)
     @Target(TYPE)
     public @interface Family {
@@ -97,8 +100,20 @@ public final class Wire {
     }
 
     /**
+     * Says that a message may lack this component. It is sent only if it is not 0, false, null, empty or an enum's first constant, and has
+     * that value if it has not been sent. A reader that does not know it passes over it, so no promise may rest on its being understood.
+     * Version 10 cannot read it.
+     */
+    @Retention(SOURCE)
+    @Target(RECORD_COMPONENT)
+    public @interface OptionalField {
+        /** Its tag, from 1. The tags of one message rise, and none is ever used for another field. */
+        int value();
+    }
+
+    /**
      * Says that only a further kind of the message has this component, and those after it. That kind is used if the component is not 0,
-     * false, null or empty.
+     * false, null or empty. It suits a field that its reader must understand.
      */
     @Retention(SOURCE)
     @Target(RECORD_COMPONENT)

@@ -127,9 +127,13 @@ public final class ByteReader {
     public int readCount() {
         int count = readInt();
         require(count <= end - position, "a list is longer than its message");
+        chargeItems(count);
+        return count;
+    }
+
+    void chargeItems(long count) {
         itemsAllowed -= count;
         require(itemsAllowed >= 0, "the lists have too many items");
-        return count;
     }
 
     public <T> List<T> readList(Function<ByteReader, T> readItem) {

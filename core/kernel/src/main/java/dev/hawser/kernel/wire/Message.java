@@ -4,7 +4,9 @@ import dev.hawser.kernel.bytes.ByteWriter;
 
 /** Something that can be sent. A link carries one or more messages at a time, one after another. */
 public interface Message {
-    /** Writes the message, starting with the byte that tells its kind. */
+    int FIRST_VERSION_WITH_OPTIONAL_FIELDS = 11;
+
+    /** Writes the message, with the byte that tells its kind. */
     void write(ByteWriter out);
 
     default byte[] encode() {

@@ -352,6 +352,15 @@ public sealed interface ToProcess extends Message {
         ToProcessCodec.write(this, out);
     }
 
+    /** Writes it for a session of this version. Version 10 cannot pass over optional fields, so they are left out for it. */
+    default void writeFor(int version, ByteWriter out) {
+        if (version >= FIRST_VERSION_WITH_OPTIONAL_FIELDS) {
+            ToProcessCodec.write(this, out);
+        } else {
+            ToProcessCodec.writeWithoutOptionalFields(this, out);
+        }
+    }
+
     static ToProcess read(ByteReader in) {
         return ToProcessCodec.read(in);
     }

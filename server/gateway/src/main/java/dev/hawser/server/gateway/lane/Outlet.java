@@ -42,6 +42,7 @@ public final class Outlet {
     private @Nullable UnreadReplies unread;
     private int pendingReplyBytes;
     private long saidUnavailableAtMicros = Long.MIN_VALUE;
+    private int version;
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
@@ -53,6 +54,11 @@ public final class Outlet {
         this.beforeFlush = beforeFlush;
     }
 
+    /** Says which version the process has been told of. */
+    public void speak(int agreed) {
+        version = agreed;
+    }
+
     public void send(ToProcess message) {
         if (message instanceof ToProcess.Failed failed && failed.problem().code() == Problem.Code.UNAVAILABLE) {
             saidUnavailableAtMicros = loop.nowMicros();
@@ -60,7 +66,7 @@ public final class Outlet {
         if (!closed) {
             ByteWriter out = writer();
             int start = out.size();
-            message.write(out);
+            message.writeFor(version, out);
             pendingReplyBytes += message instanceof ToProcess.FramePart ? 0 : out.size() - start;
             if (out.size() >= FULL_PACKET_BYTES) {
                 flush();
@@ -84,7 +90,7 @@ public final class Outlet {
             // It may wait for a whole beat, so it gets none of the spare writers, which can be large.
             pending = new ByteWriter(FIRST_BYTES);
         }
-        message.write(pending);
+        message.writeFor(version, pending);
         if (pending.size() >= WORTH_A_PACKET_BYTES) {
             flushSoon();
         }

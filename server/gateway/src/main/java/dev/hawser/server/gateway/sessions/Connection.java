@@ -335,7 +335,8 @@ final class Connection implements Link.Listener {
         commitLimitTold = services.fullHeaps().commitLimit();
         int version = Math.min(hello.newestVersion(), spokenVersions().newest());
         versionTold = version;
-        awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
+outlet.speak(version);
+awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
@@ -444,7 +445,8 @@ final class Connection implements Link.Listener {
         int version = Math.min(awaitedVersion, spokenVersions().newest());
         if (version > versionTold) {
             versionTold = version;
-            outlet.send(new ToProcess.Switched(version));
+            outlet.speak(version);
+outlet.send(new ToProcess.Switched(version));
         }
     }
 
