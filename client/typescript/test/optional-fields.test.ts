@@ -18,7 +18,8 @@ test('the client passes over the optional fields of a newer gateway, and reads o
 });
 
 test('a field is read if it is there, and is undefined from an older gateway', () => {
-  const kilogramsIn = (bytes: string) => optionals.get(optionals.read(new Reader(unhex(bytes))), 1, (input) => input.varint());
+  const kilogramsIn = (bytes: string) =>
+    optionals.get(optionals.read(new Reader(unhex(bytes))), 1, (input) => input.varint());
 
   expect([FIELDS, 'ff03630105', '2007'].map(kilogramsIn)).toEqual([300, undefined, undefined]);
 });

@@ -1,7 +1,7 @@
 package dev.hawser.codegen;
 
-import javax.lang.model.element.ElementKind;
 import java.util.List;
+import javax.lang.model.element.ElementKind;
 import javax.lang.model.element.TypeElement;
 import org.jspecify.annotations.Nullable;
 

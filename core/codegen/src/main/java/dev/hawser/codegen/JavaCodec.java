@@ -38,7 +38,8 @@ final class JavaCodec {
                 .collect(Collectors.joining());
         String optional = family.layouts().stream()
                 .filter(layout -> !layout.optionalFields().isEmpty())
-                .map(layout -> "if (message instanceof %s one) {\n    %s(one, out);\n}\n".formatted(layout.type(), codec.optionalWriter(layout)))
+                .map(layout -> "if (message instanceof %s one) {\n    %s(one, out);\n}\n"
+                        .formatted(layout.type(), codec.optionalWriter(layout)))
                 .collect(Collectors.joining());
         String methods = """
                 static void write(%1$s message, ByteWriter out) {
@@ -54,7 +55,8 @@ final class JavaCodec {
                 """.formatted(
                         family.type(),
                         (dispatch + "{\n    throw new AssertionError(message + \" must write itself\");\n}").indent(4),
-                        codec.messageReader(family.type()), optional.indent(4));
+                        codec.messageReader(family.type()),
+                        optional.indent(4));
         return codec.file(packageName, family.type(), methods);
     }
 
@@ -117,7 +119,8 @@ final class JavaCodec {
             for (Layout.Field field : layout.optionalFields()) {
                 String value = "value." + field.name() + "()";
                 body.append("if (%s) { gathered = OptionalFields.add(gathered, %d, field -> { %s }); }\n"
-                        .formatted(isSet(field.encoding(), value), field.tag(), write(field.encoding(), value, "field")));
+                        .formatted(
+                                isSet(field.encoding(), value), field.tag(), write(field.encoding(), value, "field")));
             }
             return "private static void #NAME(%s value, ByteWriter out) {\n%s}\n"
                     .formatted(layout.type(), (body + "OptionalFields.write(gathered, out);").indent(4));
@@ -167,7 +170,8 @@ final class JavaCodec {
             var cases = new StringBuilder();
             for (Layout layout : all.layouts()) {
                 if (types.isSubtype(layout.type().asType(), type.asType())) {
-                    String arguments = (layout.kinds().size() > 1 ? "in, kind" : "in") + (layout.optionalFields().isEmpty() ? "" : ", optional");
+                    String arguments = (layout.kinds().size() > 1 ? "in, kind" : "in")
+                            + (layout.optionalFields().isEmpty() ? "" : ", optional");
                     cases.append(
                             "case %s -> %s(%s);\n".formatted(listOf(layout.kinds()), fieldsReader(layout), arguments));
                 }
@@ -183,7 +187,11 @@ final class JavaCodec {
                     %s        default -> throw new MalformedException("%s" + kind);
                         };
                     }
-                    """.formatted(type, all.reader() == Wire.Reader.LOG ? "" : READ_OPTIONAL.indent(4), cases.toString().indent(8), refusal);
+                    """.formatted(
+                            type,
+                            all.reader() == Wire.Reader.LOG ? "" : READ_OPTIONAL.indent(4),
+                            cases.toString().indent(8),
+                            refusal);
         });
     }
 
@@ -203,15 +211,21 @@ final class JavaCodec {
             }
             for (Layout.Field field : layout.optionalFields()) {
                 body.append("%s = optional.get(%d, in, field -> %s, %s);\n"
-                        .formatted(variableFor(field), field.tag(), read(field.encoding(), "field"), empty(field.encoding())));
+                        .formatted(
+                                variableFor(field),
+                                field.tag(),
+                                read(field.encoding(), "field"),
+                                empty(field.encoding())));
             }
-            String arguments = layout.fields().stream().map(field -> "_" + field.name()).collect(Collectors.joining(", "));
+            String arguments =
+                    layout.fields().stream().map(field -> "_" + field.name()).collect(Collectors.joining(", "));
             body.append("var value = new %s(%s);\n".formatted(layout.type(), arguments));
             body.append(layout.isChecked() ? "value.requireWellFormed();\nreturn value;" : "return value;");
             return "private static %s #NAME(ByteReader in%s) {\n%s}\n"
                     .formatted(
                             layout.type(),
-                            (layout.kinds().size() > 1 ? ", int kind" : "") + (layout.optionalFields().isEmpty() ? "" : ", OptionalFields optional"),
+                            (layout.kinds().size() > 1 ? ", int kind" : "")
+                                    + (layout.optionalFields().isEmpty() ? "" : ", OptionalFields optional"),
                             body.toString().indent(4));
         });
     }

@@ -20,7 +20,13 @@ record Layout(TypeElement type, List<Integer> kinds, List<Field> fields, boolean
      * @param kinds the kinds that have it, or none if all do
      * @param tag that of an optional field, or else 0
      */
-    record Field(String name, TypeMirror type, Encoding encoding, List<Integer> kinds, Wire.@Nullable Longer longer, int tag) {
+    record Field(
+            String name,
+            TypeMirror type,
+            Encoding encoding,
+            List<Integer> kinds,
+            Wire.@Nullable Longer longer,
+            int tag) {
         boolean isIn(int kind) {
             return kinds.isEmpty() || kinds.contains(kind);
         }
@@ -36,7 +42,8 @@ record Layout(TypeElement type, List<Integer> kinds, List<Field> fields, boolean
 
     /** Returns the fields that follow the kind. */
     List<Field> inWrittenOrder() {
-        return fields.stream().filter(field -> field.tag == 0)
+        return fields.stream()
+                .filter(field -> field.tag == 0)
                 .sorted(Comparator.comparing(field -> field.longer == null || !field.longer.first()))
                 .toList();
     }

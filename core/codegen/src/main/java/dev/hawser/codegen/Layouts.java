@@ -20,7 +20,7 @@ import javax.lang.model.util.ElementFilter;
 /** Reads layouts from annotated records, by the rules of {@link Wire}. */
 final class Layouts {
     /** The next marks optional fields. */
-private static final int HIGHEST_KIND = 254;
+    private static final int HIGHEST_KIND = 254;
 
     /** The annotations of classes from other modules cannot be seen. */
     private final Set<? extends Element> compiled;
@@ -86,16 +86,25 @@ private static final int HIGHEST_KIND = 254;
         }
         List<Layout.Field> fields = new ArrayList<>();
         List<Integer> having = List.of();
-int lastTag = 0;
+        int lastTag = 0;
         for (RecordComponentElement component : record.getRecordComponents()) {
             Wire.Longer longer = component.getAnnotation(Wire.Longer.class);
             having = longer == null ? having : kinds.subList(kinds.indexOf(longer.value()), kinds.size());
             Encoding encoding = encodingOf(component);
             Wire.OptionalField optional = component.getAnnotation(Wire.OptionalField.class);
             if (optional != null) {
-                require(first != null && longer == null, component, "Only a message can have an optional field, in all its kinds");
+                require(
+                        first != null && longer == null,
+                        component,
+                        "Only a message can have an optional field, in all its kinds");
                 require(optional.value() > lastTag, component, "The tags of optional fields must rise from 1");
-                require(encoding instanceof Primitive || encoding instanceof Encoding.Choice || encoding instanceof Encoding.ListOf || encoding instanceof Encoding.Maybe, component, "An optional field of this type must be @Nullable");
+                require(
+                        encoding instanceof Primitive
+                                || encoding instanceof Encoding.Choice
+                                || encoding instanceof Encoding.ListOf
+                                || encoding instanceof Encoding.Maybe,
+                        component,
+                        "An optional field of this type must be @Nullable");
                 lastTag = optional.value();
             }
             fields.add(new Layout.Field(
@@ -178,7 +187,10 @@ int lastTag = 0;
                 component,
                 type + " must be a record of this module, or have the methods read and write");
         Layout layout = of(type);
-        require(layout.kinds().size() <= 1 && layout.optionalFields().isEmpty(), component, "A message with several kinds or with optional fields must be @Whole");
+        require(
+                layout.kinds().size() <= 1 && layout.optionalFields().isEmpty(),
+                component,
+                "A message with several kinds or with optional fields must be @Whole");
         return new Encoding.Inline(layout);
     }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import javax.lang.model.element.ElementKind;
 import javax.lang.model.element.TypeElement;
 import javax.lang.model.util.Elements;
 
@@ -52,9 +51,11 @@ final class Tables {
                 .filter(field -> field.isIn(kind))
                 .map(field -> field.name() + ":" + nameOf(field.encoding()))
                 .collect(Collectors.joining(" "));
-        return (fields.isEmpty() ? "" : "`" + fields + "`") + layout.optionalFields().stream()
-                .map(field -> "<br>[optional](wire-format.md#optional-fields) %d: `%s:%s`".formatted(field.tag(), field.name(), nameOf(field.encoding())))
-                .collect(Collectors.joining());
+        return (fields.isEmpty() ? "" : "`" + fields + "`")
+                + layout.optionalFields().stream()
+                        .map(field -> "<br>[optional](wire-format.md#optional-fields) %d: `%s:%s`"
+                                .formatted(field.tag(), field.name(), nameOf(field.encoding())))
+                        .collect(Collectors.joining());
     }
 
     private String nameOf(Encoding encoding) {
@@ -64,9 +65,7 @@ final class Tables {
         } else if (encoding instanceof Encoding.Primitive primitive) {
             return primitive.title;
         } else if (encoding instanceof Encoding.Choice choice) {
-            return listed(
-                    choice.type(),
-                    "an `enum` of `" + String.join("`, `", choice.constants()) + "`");
+            return listed(choice.type(), "an `enum` of `" + String.join("`, `", choice.constants()) + "`");
         } else if (encoding instanceof Encoding.ListOf list) {
             return "list<" + nameOf(list.item()) + ">";
         } else if (encoding instanceof Encoding.Maybe maybe) {

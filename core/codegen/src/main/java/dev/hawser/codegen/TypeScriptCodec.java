@@ -8,8 +8,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import javax.lang.model.element.ElementKind;
-import javax.lang.model.element.TypeElement;
 
 /** Writes the types of the clients' messages in TypeScript, with the encoder of those that a process sends and the decoder of the others. */
 final class TypeScriptCodec {
@@ -82,7 +80,8 @@ final class TypeScriptCodec {
         String name = choice.type().toString().replaceFirst("^[a-z0-9.]+", "").replace(".", "_") + "S";
         return declare(
                 name.toUpperCase(Locale.ROOT),
-                () -> choice.constants().stream().map(constant -> Pattern.compile("_(.)")
+                () -> choice.constants().stream()
+                        .map(constant -> Pattern.compile("_(.)")
                                 .matcher(constant.toLowerCase(Locale.ROOT))
                                 .replaceAll(next -> next.group(1).toUpperCase(Locale.ROOT)))
                         .collect(Collectors.joining("', '", "const #NAME = ['", "'] as const;\n")));
@@ -101,7 +100,9 @@ final class TypeScriptCodec {
                     ? "const kind = " + kind + ";\nout.byte(kind);\n"
                     : "out.byte(" + kind + ");\n";
             cases.append("case '%s': {\n%s}\n"
-                    .formatted(kindOf(layout), (writeOptional(layout) + start + writeFields(layout) + "return out;").indent(2)));
+                    .formatted(
+                            kindOf(layout),
+                            (writeOptional(layout) + start + writeFields(layout) + "return out;").indent(2)));
         }
         return """
                 export function write%1$s(out: Writer, value: %1$s): Writer {
@@ -112,9 +113,15 @@ final class TypeScriptCodec {
     }
 
     private String writeOptional(Layout layout) {
-        return layout.optionalFields().isEmpty() ? "" : layout.optionalFields().stream()
-                .map(field -> "  [%d, %s ? (out) => %s : undefined],\n".formatted(field.tag(), isSet(field), write(field.encoding(), "value." + field.name() + "!")))
-                .collect(Collectors.joining("", "optionals.write(out, [\n", "]);\n"));
+        return layout.optionalFields().isEmpty()
+                ? ""
+                : layout.optionalFields().stream()
+                        .map(field -> "  [%d, %s ? (out) => %s : undefined],\n"
+                                .formatted(
+                                        field.tag(),
+                                        isSet(field),
+                                        write(field.encoding(), "value." + field.name() + "!")))
+                        .collect(Collectors.joining("", "optionals.write(out, [\n", "]);\n"));
     }
 
     private String isSet(Layout.Field field) {
@@ -179,9 +186,11 @@ final class TypeScriptCodec {
                         .map(field -> ", " + readProperty(field))
                         .collect(Collectors.joining());
                 String optional = layout.optionalFields().stream()
-                        .map(field -> ", %s: optionals.get(optional, %d, (input) => %s)".formatted(field.name(), field.tag(), read(field.encoding())))
+                        .map(field -> ", %s: optionals.get(optional, %d, (input) => %s)"
+                                .formatted(field.name(), field.tag(), read(field.encoding())))
                         .collect(Collectors.joining());
-                cases.append("case %d:\n  return { kind: '%s'%s%s };\n".formatted(kind, kindOf(layout), required, optional));
+                cases.append(
+                        "case %d:\n  return { kind: '%s'%s%s };\n".formatted(kind, kindOf(layout), required, optional));
             }
         }
         return """
@@ -193,7 +202,13 @@ final class TypeScriptCodec {
                       throw new MalformedError(`${kind} is no kind of message`);
                   }
                 }
-                """.formatted(family.name(), cases.toString().indent(4), family.layouts().stream().allMatch(layout -> layout.optionalFields().isEmpty()) ? "" : "const optional = ");
+                """.formatted(
+                family.name(),
+                cases.toString().indent(4),
+                family.layouts().stream()
+                                .allMatch(layout -> layout.optionalFields().isEmpty())
+                        ? ""
+                        : "const optional = ");
     }
 
     private String readProperty(Layout.Field field) {

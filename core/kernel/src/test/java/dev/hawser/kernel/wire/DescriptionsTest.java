@@ -48,9 +48,13 @@ class DescriptionsTest {
         assertThat(compile("GATEWAY", message)).isEmpty();
         assertThat(folder.resolve("messages.ts"))
                 .content()
-                .contains("{ kind: 'b'; window?: number }", "[4, value.window ? (out) => out.varint(value.window!) : undefined]");
+                .contains(
+                        "{ kind: 'b'; window?: number }",
+                        "[4, value.window ? (out) => out.varint(value.window!) : undefined]");
         assertThat(compile("PROCESS", message)).isEmpty();
-        assertThat(folder.resolve("messages.ts")).content().contains("window: optionals.get(optional, 4, (input) => input.varint())");
+        assertThat(folder.resolve("messages.ts"))
+                .content()
+                .contains("window: optionals.get(optional, 4, (input) => input.varint())");
         assertThat(folder.resolve("wire-messages.md")).content().contains("4: `window:int`");
     }
 

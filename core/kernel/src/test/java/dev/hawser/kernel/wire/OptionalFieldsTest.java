@@ -28,7 +28,10 @@ class OptionalFieldsTest {
     @Family(Reader.SERVER)
     sealed interface Older extends Message {
         @Kind(1)
-        record Move(int share, @Longer(3) String label, @OptionalField(2) List<String> cranes) implements Older {}
+        record Move(
+                int share,
+                @Longer(3) String label,
+                @OptionalField(2) List<String> cranes) implements Older {}
 
         @Kind(2)
         record Relay(@Whole Move move, int via) implements Older {}

@@ -148,7 +148,14 @@ class WireVectorsTest {
                 List.of(new Acknowledgement.Births(0, 300), new Acknowledgement.Births(301, 1000)));
         messages.put(
                 "submitWithDeliveries",
-                new ToGateway.Submit(new Attempt(ID, 2, 900, TIME, acknowledgement, attemptWithEverything().parts(), 0)));
+                new ToGateway.Submit(new Attempt(
+                        ID,
+                        2,
+                        900,
+                        TIME,
+                        acknowledgement,
+                        attemptWithEverything().parts(),
+                        0)));
         messages.put("acknowledge", new ToGateway.Acknowledge(ID, acknowledgement));
         messages.put("askTurn", new ToGateway.AskTurn(ID, 2, Long.MAX_VALUE, 50_000, 30_000, 100, "move", claims));
         messages.put("askTurnIfDenied", new ToGateway.AskTurnIfDenied(ID, 1, 20_000, 9_800_000));

@@ -335,8 +335,8 @@ final class Connection implements Link.Listener {
         commitLimitTold = services.fullHeaps().commitLimit();
         int version = Math.min(hello.newestVersion(), spokenVersions().newest());
         versionTold = version;
-outlet.speak(version);
-awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
+        outlet.speak(version);
+        awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
@@ -446,7 +446,7 @@ awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
         if (version > versionTold) {
             versionTold = version;
             outlet.speak(version);
-outlet.send(new ToProcess.Switched(version));
+            outlet.send(new ToProcess.Switched(version));
         }
     }
 
