@@ -55,10 +55,10 @@ final class Removals {
     }
 
     private static void noteRemoved(ShareWriter share, Key key, Consumer<RecordVisitor> records) {
-        // The verdict holds only while that object is there.
-        share.restOn(key);
         records.accept((type, fields) -> {
             if (type == null || type.meet(fields)) {
+                // The verdict holds only while that object is there.
+                share.restOn(key);
                 RunRecords.of(share.run()).noteRemoved(fields, () -> refusal(share, key, type, fields));
             }
         });
