@@ -324,6 +324,7 @@ public sealed interface Command extends Message {
     }
 
     /** Adds groups until that many hold shares. Whoever wants that no longer wants them to stay merged. */
+    @Kind(6)
     record GrowTo(int groups) implements Growth {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
@@ -342,14 +343,10 @@ public sealed interface Command extends Message {
                     .growTo(groups, state.fencedThrough(), era)
                     .with(state.layout().splits().withoutHold()));
         }
-
-        @Override
-        public void write(ByteWriter out) {
-            out.writeByte(6).writeVarint(groups);
-        }
     }
 
     /** Begins, at a cluster time, to give some of a group's shares to another, which it may have to add. See {@link Splits}. */
+    @Kind(106)
     record BeginSplit(int groups, int from, int to, IdRanges shares, String reason, long time) implements Growth {
         /** Throws a {@link Refusal} if no split may begin at that time. */
         public static void admit(Directory directory, long time) {
@@ -371,13 +368,6 @@ public sealed interface Command extends Message {
             Refusal.unless(layout.dataGroups().containsAll(List.of(from, to)), "the groups have changed meanwhile");
             var split = new Splits.Split(from, to, shares.size(), reason);
             return state.with(layout.with(layout.splits().beginning(split, shares)));
-        }
-
-        @Override
-        public void write(ByteWriter out) {
-            shares.write(
-                    out.writeByte(106).writeVarint(groups).writeVarint(from).writeVarint(to));
-            out.writeString(reason).writeVarint(time);
         }
     }
 
