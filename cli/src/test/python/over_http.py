@@ -215,6 +215,11 @@ class OverHttp(unittest.TestCase):
             self.hawser.headers = {header: "Bearer " + READER[:-8]}
             self.assertEqual(self.hawser.get("entries", **self.at())["status"], 401)
 
+    def test_a_refused_token_is_told_why(self) -> None:
+        with closing(Gateway()) as other:
+            other.headers["Authorization"] = "Bearer " + os.environ["REVOKED"]
+            self.assertRegex(other.get("shares")["error"], r"^the token has been revoked\. Send")
+
     def test_tokens(self) -> None:
         """Every route, against a token that is narrow, expired or revoked. A new route needs a row."""
         commit_id = self.hawser.get("id")["id"]

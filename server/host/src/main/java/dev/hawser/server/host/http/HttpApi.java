@@ -162,8 +162,13 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private static Answer refusal(Throwable failure) {
         return failure.getCause() instanceof AccessDeniedException denied
-                ? Answer.error(401, denied.getMessage() + " Send it as 'Authorization: Bearer TOKEN'.")
+                ? Answer.error(401, reasonOf(denied) + ". Send a valid token as 'Authorization: Bearer TOKEN'.")
                 : Answer.error(503, "This gateway cannot serve now. Send the request to another, unchanged.");
+    }
+
+    /** The inner client names its gateway by the address that it has dialled, which is the caller's own. */
+    private static String reasonOf(AccessDeniedException denied) {
+        return String.valueOf(denied.getMessage()).replaceAll("^Gateway \\S+ says: |\\.$", "");
     }
 
     /** A proxy may send the requests of several callers over one connection. A session also ends when its token expires or is revoked. */
