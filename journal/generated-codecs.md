@@ -20,7 +20,8 @@ A message also had no room to grow. It has no length, so each new field took a n
 Only the first and the last were built. The processor writes plain text and does not use JavaPoet: two of its three outputs are not Java, and with qualified names it needs no imports.
 `messages.ts` and `wire-messages.md` are committed, since the npm package must build without Java.
 
-The change left all four fingerprints of `FormatsTest` and `wire-vectors.json` as they were. Those hold only the writers, so `FormatsTest` now also reads every kind back.
+The change left all four fingerprints of `FormatsTest` and `wire-vectors.json` as they were. Those hold only the writers, so `FormatsTest` now also reads every kind back. That was needed: the script of the conversion had missed two commands, which kept their writers and lost
+their readers, and all fingerprints still held. A record that writes itself must now say so with `@ByHand`.
 
 What is still by hand:
 

@@ -64,13 +64,14 @@ final class Layouts {
 
     private static Stream<TypeElement> generatedMembersOf(TypeElement type) {
         return type.getPermittedSubclasses().stream().map(Layouts::elementOf).flatMap(member -> {
-            if (member.getKind() == ElementKind.INTERFACE) {
-                return hasMethod(member, "write", 1) ? Stream.of() : generatedMembersOf(member);
-            } else if (member.getAnnotation(Wire.Kind.class) != null) {
-                return Stream.of(member);
+            if (member.getAnnotation(Wire.ByHand.class) != null) {
+                return Stream.of();
+            } else if (member.getKind() == ElementKind.INTERFACE) {
+                return generatedMembersOf(member);
             }
-            require(hasMethod(member, "write", 1), member, "A message needs a @Kind");
-            return Stream.of();
+            require(member.getAnnotation(Wire.Kind.class) != null, member, "A message needs a @Kind");
+            require(!hasMethod(member, "write", 1), member, "Delete its method write, which is generated");
+            return Stream.of(member);
         });
     }
 

@@ -33,7 +33,7 @@ public final class Wire {
         /** Who reads the messages. */
         Reader value();
 
-        /** The kinds that the interface's {@code readByHand(kind, in)} reads. Their records have no {@link Kind}, and write themselves. */
+        /** The kinds that the interface's {@code readByHand(kind, in)} reads.  */
         int[] byHand() default {};
     }
 
@@ -54,6 +54,11 @@ public final class Wire {
     public @interface Kind {
         int value();
     }
+
+    /** Stands in place of {@link Kind} on a message, or an interface of some, that has its own {@code write} and is read by hand. */
+    @Retention(SOURCE)
+    @Target(TYPE)
+    public @interface ByHand {}
 
     /** Gives a record that is no message a class {@code NameCodec}, to which its own {@code read} and {@code write} can delegate. */
     @Retention(SOURCE)

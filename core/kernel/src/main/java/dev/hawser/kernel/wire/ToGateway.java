@@ -1,6 +1,7 @@
 package dev.hawser.kernel.wire;
 
 import dev.hawser.codegen.Wire.Big;
+import dev.hawser.codegen.Wire.ByHand;
 import dev.hawser.codegen.Wire.Copied;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
@@ -50,6 +51,7 @@ public sealed interface ToGateway extends Message {
      * @param resumePoints where the downloads stand that it could not finish
      * @param newestVersion the newest that it speaks
      */
+    @ByHand
     record Hello(
             int version,
             long cluster,

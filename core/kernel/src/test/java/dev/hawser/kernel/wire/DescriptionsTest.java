@@ -27,6 +27,7 @@ class DescriptionsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SERVER | record B() | needs a @Kind
+            SERVER | record B() implements Sample { void write(Object out) {} } @Kind(3) record C() | needs a @Kind
             SERVER | @Kind(1) record B() | has the kind 1
             SERVER | @Kind(2) record B(@Longer(1) int n) | has the kind 1
             SERVER | @Kind(255) record B() | from 1 to 254

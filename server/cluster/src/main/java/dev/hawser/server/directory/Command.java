@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.codegen.Wire.ByHand;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
@@ -761,6 +762,7 @@ public sealed interface Command extends Message {
     }
 
     /** A command that only old logs hold. See {@link PastForces} and {@link PastBalancing}. */
+    @ByHand
     record Retired(UnaryOperator<DirectoryState> replay) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {

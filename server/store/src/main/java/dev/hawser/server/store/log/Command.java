@@ -1,5 +1,6 @@
 package dev.hawser.server.store.log;
 
+import dev.hawser.codegen.Wire.ByHand;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
@@ -44,6 +45,7 @@ public sealed interface Command {
      * @param othersProposal the highest proposal of the other participants if all have voted yes, or else 0
      * @param othersReturned the values that their votes have brought
      */
+    @ByHand
     record Validate(
             List<Integer> groups,
             Attempt attempt,
@@ -170,6 +172,7 @@ public sealed interface Command {
      *
      * @param isWide whether they give only the bounds of the shares that it writes elsewhere
      */
+    @ByHand
     record Park(AttemptId attempt, boolean isWide) implements Command {
         public Park(AttemptId attempt) {
             this(attempt, false);
@@ -281,6 +284,7 @@ public sealed interface Command {
     record BeginEra(@Fixed long id) implements Command {}
 
     /** The commands that only logs of format 5 hold. {@code PastForces} and {@code LoggedAttempts} replay them. */
+    @ByHand
     sealed interface Retired extends Command {
         record BeginEra(long id, int term) implements Retired {}
 
