@@ -36,3 +36,19 @@ Those two excuses must not add up. In a swap, the script passes container B on u
 Inside a list, set or map, equal elements cancel, and the rest are paired in their order if as many come as go. Copies are not followed from one field to another, so such a move needs `knows`.
 
 We expected 60 lines. The comparison has about 120, and the account over a commit about 230, since it must not hold the replaced objects, which can be gigabytes. A commit in which no removal needs a copy stays blind, under the leader's guard of known fields. Otherwise its keys count as read, and without conditions its body runs twice.
+
+## What it costs
+
+Medians in milliseconds from Python, against three servers of each release on four busy cores, in three alternate rounds. The times of 0.6.0 include the request for the id, which took 0.2 to 0.7 ms. The large commits ran once in each round.
+
+| Commit | 0.5.0 | 0.6.0 |
+|---|---|---|
+| A put | 7.0, 3.7, 3.3 | 8.0, 4.1, 3.9 |
+| A put with an id from another gateway | 3.9, 3.0, 2.9, with no id | 8.2, 6.4, 5.7 |
+| A move without conditions | 5.8, 3.5, 3.1 | 7.3, 4.7, 4.1 |
+| A false condition | 4.5, 3.8, 3.6 | 7.1, 5.9, 5.4 |
+| 10,000 puts | 358, 350, 308 | 399, 313, 322 |
+| 5,000 moves | 242, 264, 216 | 404, 361, 392 |
+| 5,000 deletes, which now look at what they remove | 63, 73, 74 | 128, 113, 138 |
+
+While one container moved about 40 times a second in a map of 3,000, 26 of 30 listings by pages got 409, and the other four were right. All 30 with `whole=true` were right.

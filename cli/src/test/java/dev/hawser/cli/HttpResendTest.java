@@ -36,10 +36,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** OkHttp resends a POST by itself if its connection breaks. See journal/bugs/an-http-resend-is-told-nothing-was-written.md. */
+@Timeout(180)
 class HttpResendTest {
     private static final ObjectMapper JSON = new ObjectMapper();
     private static final OkHttpClient HTTP =
