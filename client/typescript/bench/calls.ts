@@ -23,7 +23,7 @@ export async function timeCalls(addresses: string, size: number): Promise<Record
   const name = `bench-api/${random(2 ** 48)}`;
   for (const collection of ['map', 'set', 'queue', 'list'] as const) {
     await calls[collection](await hawser.create(name));
-    await hawser.delete(name);
+    await hawser.delete(name, (await hawser.locate(name)).id);
   }
   hawser.close();
   return calls.micros;

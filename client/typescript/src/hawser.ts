@@ -10,7 +10,6 @@ import {
   AbortedError,
   CommittedNotInViewError,
   ConsumerExistsError,
-  HawserError,
   NoSuchConsumerError,
   NoSuchShareError,
   OutcomeUnknownError,
@@ -77,8 +76,6 @@ export class Hawser extends Handle {
   readonly #pending: PendingView;
   readonly #engine: Engine;
   readonly #deadlineMs: number;
-  /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another. */
-  readonly #unfinishedDeletions = new Map<string, number>();
 
   private constructor(engine: Engine, deadlineMs: number) {
     super();
@@ -194,13 +191,14 @@ export class Hawser extends Handle {
   /**
    * Deletes a share and all its objects, for good. It takes the admin right on the share, which need not be open here. Once this has
    * resolved, nothing more commits to the share, and its name is free. Every process that has it open is told. If this rejects as
-   * unavailable after the deletion has begun, the cluster finishes it. Repeat it only with the share's id. Without that, the call
-   * means whichever share has the name, though a repeat on the same connection rejects if that is a new one.
+   * unavailable after the deletion has begun, the cluster finishes it. Repeat it with the same id.
    *
    * @param id what `locate` has said. Only that share is deleted, so any process may repeat the call at any time
-   * @returns false if there was no such share
+   * @returns false if the name has no share, or another one
    */
-  async delete(name: string, id?: number): Promise<boolean> {
+  async delete(name: string, id: number): Promise<boolean> {
+    if (!Number.isInteger(id))
+      throw new TypeError('Pass the id too, so that a repeat spares a later share: delete(name, (await hawser.locate(name)).id).');
     requireSendable([name]);
     const { requests } = this.#engine;
     // The request names the share's id, since it may be repeated after another share has taken the name.
@@ -208,32 +206,16 @@ export class Hawser extends Handle {
       (located) => located.share,
       (failure: unknown) => (failure instanceof NoSuchShareError ? 0 : Promise.reject(failure)),
     );
-    if (id !== undefined && (share === 0 || share !== id)) {
-      if (this.#unfinishedDeletions.get(name) === id) this.#unfinishedDeletions.delete(name);
-      return false;
-    }
-    if (share === 0) {
-      // An order to create the share may still be on its way, from a call that has given up.
-      await requests.ask({ kind: 'delete', share, absentName: name }, this.#deadlineMs);
-      this.#unfinishedDeletions.delete(name);
-      return false;
-    }
-    const meant = id ?? this.#unfinishedDeletions.get(name) ?? share;
-    if (meant !== share) {
-      throw new HawserError(
-        `The share '${name}' that an earlier call could not finish deleting is gone. The name now belongs to a new share, ` +
-          `which has been left alone. To delete that one too, call delete('${name}', ${share}).`,
-      );
-    }
+    // An order to create the share may still be on its way, from a call that has given up.
+    if (share === 0) await requests.ask({ kind: 'delete', share, absentName: name }, this.#deadlineMs);
+    if (share === 0 || share !== id) return false;
     try {
       await requests.ask({ kind: 'delete', share, absentName: '' }, this.#deadlineMs);
     } catch (failure) {
       if (!(failure instanceof RefusedError && failure.reason === 'unavailable')) throw failure;
-      this.#unfinishedDeletions.set(name, share);
       const advice = `To delete this share and no later one, call delete('${name}', ${share}).`;
       throw new RefusedError(refused('unavailable', `${failure.message} ${advice}`));
     }
-    if ((this.#unfinishedDeletions.get(name) ?? 0) <= share) this.#unfinishedDeletions.delete(name);
     // This process drops its own copy at once, or it would be given that if it created the name again.
     this.#engine.onMessage({ kind: 'deleted', shares: [share] });
     return true;

@@ -20,14 +20,15 @@ describe('on a real cluster', () => {
     planner.watch((_, changes) => deleted.push(...changes.deletedShares!));
     expect(await operator.locate('call')).toEqual({ id: expect.any(Number), group: expect.any(Number), leader: 1 });
 
-    expect(await operator.delete('call')).toBe(true);
+    const { id } = await operator.locate('call');
+    expect(await operator.delete('call', id)).toBe(true);
 
     await expect(planner.transact((tx) => boxes.put(tx, 'box', 'late'))).rejects.toThrow(ShareDeletedError);
     await expect.poll(() => deleted).toEqual(['call']);
     expect(call!.isDeleted).toBe(true);
     expect(boxes.get(before, 'box')).toBe('old');
     await expect(planner.open('call')).rejects.toThrow(NoSuchShareError);
-    expect(await operator.delete('call')).toBe(false);
+    expect(await operator.delete('call', id)).toBe(false);
 
     const next = (await planner.create('call')).map<string>('boxes');
     call!.close();

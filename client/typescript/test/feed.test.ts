@@ -35,7 +35,7 @@ test('a consumer gets whole commits with their values, and resumes where it has 
     },
     { label: 'weigh' },
   );
-  await planner.delete('fed/a');
+  await planner.delete('fed/a', (await planner.locate('fed/a')).id);
 
   await expect(billing.feed('billing', 'fed/*')).rejects.toThrow(NoSuchConsumerError);
   const feed = await billing.createFeed('billing', 'fed/*');
@@ -109,7 +109,7 @@ test('the past tells who changed a key, and what the shares held', async () => {
   await pause();
   await move('other', 2, 'MSKU2');
   await move('second', 1, 'TGHU1');
-  await planner.delete('past/c');
+  await planner.delete('past/c', (await planner.locate('past/c')).id);
 
   const then = await auditor.snapshotAt(noon, 'past/*');
   expect([slots.values(then), moves.get(then)]).toEqual([['MSKU1'], 1]);

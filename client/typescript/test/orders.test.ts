@@ -50,21 +50,10 @@ test('a caller that gets no answer to a confirmed order is told that it may take
   expect(String(await outwait(gateway, draining))).toContain('may have been carried out');
 });
 
-test('a repeated deletion leaves a new share of that name alone', async () => {
-  const { gateway, hawser } = await ScriptedGateway.start();
-  const first = hawser.delete('call');
-  await gateway.located(2, 8);
-  await outwait(gateway, first);
+test('a deletion without an id is refused, and says what to write', async () => {
+  const { hawser } = await ScriptedGateway.start();
 
-  const repeat = hawser.delete('call').catch(String);
-  await gateway.located(4, 9);
-
-  expect(hasSent(gateway, { kind: 'delete', request: 5, share: 9, absentName: '' })).toBe(false);
-  expect(await repeat).toContain('new share');
-
-  const third = hawser.delete('call').catch(String);
-  await gateway.located(5, 9);
-  expect(await third).toContain("delete('call', 9)");
+  await expect(hawser.delete('call', undefined as never)).rejects.toThrow('hawser.locate(name)');
 });
 
 test('a confirmed order is not said to be denied, since another gateway may carry it out', async () => {
@@ -96,7 +85,7 @@ test('a creation first makes sure that no earlier deletion strikes the share, ev
 
 test('a deletion without an answer says how to repeat it', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
-  const deletion = hawser.delete('call');
+  const deletion = hawser.delete('call', 8);
   await gateway.located(2, 8);
 
   expect(String(await outwait(gateway, deletion))).toContain("delete('call', 8)");

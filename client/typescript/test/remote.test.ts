@@ -128,7 +128,7 @@ test('an append needs no copy, and ends with its share', async () => {
   await append();
   expect(await taken).toBe('moved');
 
-  await owner.delete('remote/events');
+  await owner.delete('remote/events', (await owner.locate('remote/events')).id);
   await expect(append()).rejects.toThrow(ShareDeletedError);
   await expect(stranger.remote('remote/events')).rejects.toThrow(NoSuchShareError);
 });
@@ -191,7 +191,7 @@ test('a reference that an import has marked as dead leads to a deleted share', a
 test('a body that has followed a dead reference can use the new share of that name', async () => {
   const { owner, stranger, remote } = await twoOn('remote/again');
   const dead = remote.map('slots').ref('a');
-  await owner.delete('remote/again');
+  await owner.delete('remote/again', (await owner.locate('remote/again')).id);
   await owner.create('remote/again');
   const slots = (await stranger.remote('remote/again')).map('slots');
 

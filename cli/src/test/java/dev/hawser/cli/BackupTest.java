@@ -176,7 +176,7 @@ class BackupTest {
                                 ashore.add(tx, 1);
                             })
                             .join();
-                    application.delete("call");
+                    application.delete("call", application.locate("call").id());
                 }
             });
 
@@ -236,7 +236,7 @@ class BackupTest {
                         aboard.add(tx, -1);
                         ashore.add(tx, 1);
                     });
-                    application.delete("call");
+                    application.delete("call", application.locate("call").id());
                 }
                 return method.invoke(backup, arguments);
             };
@@ -263,7 +263,7 @@ class BackupTest {
                     slots.put(tx, slot, new Slot(boxes.ref("box")));
                 });
                 if (!slot.equals("second")) {
-                    hawser.delete(name);
+                    hawser.delete(name, hawser.locate(name).id());
                 }
             }
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
@@ -290,7 +290,7 @@ class BackupTest {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();
             hawser.create(name);
-            hawser.delete(name);
+            hawser.delete(name, hawser.locate(name).id());
             SharedCounter visits = hawser.create(name).counter("visits");
             hawser.run(tx -> visits.add(tx, 7));
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
@@ -791,7 +791,7 @@ class BackupTest {
                         calls.getLast().join();
                         calls.add(CompletableFuture.runAsync(() -> {
                             application.create("call");
-                            application.delete("call");
+                            application.delete("call", application.locate("call").id());
                         }));
                     }
                     calls.getLast()

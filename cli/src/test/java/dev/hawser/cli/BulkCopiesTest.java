@@ -146,15 +146,15 @@ class BulkCopiesTest {
         Files.writeString(lines, before);
         run("backup", backup).succeeded();
 
-        hawser.delete("loaded");
+        hawser.delete("loaded", hawser.locate("loaded").id());
         restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "loaded");
         assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
-        hawser.delete("loaded");
+        hawser.delete("loaded", hawser.locate("loaded").id());
         run("import", lines).succeeded();
         assertThatOnlyTheTokensDiffer(run("export", "loaded").succeeded(), before);
         assertThat(run("import", lines, "--again").succeeded()).doesNotContain("left out");
 
-        hawser.delete("loaded");
+        hawser.delete("loaded", hawser.locate("loaded").id());
         Files.writeString(lines, before.replace("86400000", "2000"));
         run("import", lines).succeeded();
         Lease<String> next = hawser.lease(hawser.open("loaded").map("cranes", String.class), "c1", Duration.ofDays(1));
@@ -182,7 +182,7 @@ class BulkCopiesTest {
     @Test
     void aDeadReferenceStaysDeadInAnotherCluster() throws Exception {
         refer("dead/yard", "old", "dead/call");
-        hawser.delete("dead/call");
+        hawser.delete("dead/call", hawser.locate("dead/call").id());
         refer("dead/yard", "new", "dead/call");
         run("backup", backup).succeeded();
         String before = run("export", "dead/*").succeeded();
@@ -193,7 +193,7 @@ class BulkCopiesTest {
             Hawser there = other.connect();
             // Its next shares then get the generation of the one that was deleted.
             while (generationOf(there.create("spare")) < generationOf(hawser.open("dead/yard"))) {
-                there.delete("spare");
+                there.delete("spare", there.locate("spare").id());
             }
             restoreAndReopen(other.addresses(), backup, "--shares", "dead/*");
 
@@ -211,7 +211,7 @@ class BulkCopiesTest {
             Hawser there = other.connect();
             // Clusters that have deleted equally many shares give out the same generation.
             while (generationOf(there.create("live/call")) < generationOf(hawser.open("live/call"))) {
-                there.delete("live/call");
+                there.delete("live/call", there.locate("live/call").id());
             }
             SharedMap<String, String> ships = there.open("live/call").map("ships", String.class);
             there.run(tx -> ships.put(tx, "ship", "unrelated"));
@@ -247,7 +247,7 @@ class BulkCopiesTest {
     void anExportKeepsDeadReferencesApart() throws Exception {
         chargeTwoDeletedCalls("apart/exported");
         Files.writeString(lines, run("export", "apart/exported").succeeded());
-        hawser.delete("apart/exported");
+        hawser.delete("apart/exported", hawser.locate("apart/exported").id());
 
         run("import", lines).succeeded();
 
@@ -259,7 +259,7 @@ class BulkCopiesTest {
         Map<Ref<String>, String> byShip = new HashMap<>();
         for (String fee : List.of("first fee", "second fee")) {
             byShip.put(hawser.create("apart/call").map("ships", String.class).ref("ship"), fee);
-            hawser.delete("apart/call");
+            hawser.delete("apart/call", hawser.locate("apart/call").id());
         }
         SharedMap<String, Fees> fees = hawser.create(ledger).map("fees", Fees.class);
         hawser.run(tx -> fees.put(tx, "all", new Fees(byShip)));
@@ -268,7 +268,7 @@ class BulkCopiesTest {
     @Test
     void aReferenceThatIsRestoredAfterItsTargetLeadsIntoNoLaterShare() throws Exception {
         hawser.create("steps/call");
-        hawser.delete("steps/call");
+        hawser.delete("steps/call", hawser.locate("steps/call").id());
         refer("steps/yard", "ours", "steps/call");
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(1)) {
@@ -277,7 +277,7 @@ class BulkCopiesTest {
             }
             Hawser there = other.connect();
             do {
-                there.delete("steps/call");
+                there.delete("steps/call", there.locate("steps/call").id());
             } while (generationOf(there.create("steps/call")) < generationOf(hawser.open("steps/call")));
 
             assertThat(hawser("export", "-c", other.addresses(), "steps/*").succeeded())
@@ -288,7 +288,7 @@ class BulkCopiesTest {
     @Test
     void sharesThatAreRestoredByNameFindEachOtherInAnyOrder() throws Exception {
         hawser.create("named/1/call");
-        hawser.delete("named/1/call");
+        hawser.delete("named/1/call", hawser.locate("named/1/call").id());
         refer("named/1/yard", "ours", "named/1/call");
         refer("named/2/yard", "ours", "named/2/call");
         run("backup", backup).succeeded();
@@ -318,9 +318,9 @@ class BulkCopiesTest {
             hawser("backup", "-c", first.addresses(), backup).succeeded();
             restoreAndReopen(first.addresses(), backup, "--shares", "yard", "--as", "copy");
             hawser("restore", "-c", successor.addresses(), backup).succeeded();
-            successor.connect().delete("goes");
+            successor.connect().delete("goes", successor.connect().locate("goes").id());
             successor.connect().create("goes");
-            successor.connect().delete("gone");
+            successor.connect().delete("gone", successor.connect().locate("gone").id());
 
             restoreAndReopen(
                     successor.addresses(), backup, "--shares", "yard", "--as", "copy", "--references", "inherited");
@@ -358,11 +358,11 @@ class BulkCopiesTest {
         hawser.run(tx -> Stream.of("a", "b").forEach(key -> filler.put(tx, key, "x".repeat(600_000))));
         refer("slow/b", "early", "call/early");
         refer("slow/b", "late", "call/late");
-        hawser.delete("call/early");
+        hawser.delete("call/early", hawser.locate("call/early").id());
         var pipe = new StringWriter() {
             @Override
             public void flush() {
-                hawser.delete("call/late");
+                hawser.delete("call/late", hawser.locate("call/late").id());
             }
         };
 
@@ -398,7 +398,7 @@ class BulkCopiesTest {
         hawser.run(tx -> old.append(tx, "first"));
         hawser.run(tx -> ((RawTransaction) tx).writer("crane").write(late));
         run("backup", backup).succeeded();
-        hawser.delete("crane");
+        hawser.delete("crane", hawser.locate("crane").id());
 
         restoreAndReopen(CLUSTER.addresses(), backup, "--shares", "crane");
 
@@ -457,7 +457,7 @@ class BulkCopiesTest {
         Files.writeString(lines, run("export", "refused/b").succeeded());
         run("backup", backup).succeeded();
         refer("refused/b", "slot", "refused/b");
-        hawser.delete("refused/a");
+        hawser.delete("refused/a", hawser.locate("refused/a").id());
 
         assertThat(run("import", lines).failed()).contains("slots/slot");
         assertThat(run("restore", backup, "--shares", "refused/*").failed()).contains("overwrites nothing");
@@ -486,7 +486,7 @@ class BulkCopiesTest {
         assertThat(boxes.require(hawser.snapshot(), 0).number()).isEqualTo(3);
         Files.write(lines, List.of(boxLine(0, 1, "")));
         assertThat(run("import", lines, "--overwrite").failed()).contains("unique index");
-        hawser.delete("swap");
+        hawser.delete("swap", hawser.locate("swap").id());
     }
 
     private static String boxLine(int key, int number, String padding) {

@@ -138,7 +138,7 @@ class ClosedSharesTest {
             second.put(tx, 1, new Box(1, ""));
         });
         assertThat(run("restore", backup, "--shares", "yard/A").failed()).contains("is in use");
-        hawser.delete("yard/A");
+        hawser.delete("yard/A", hawser.locate("yard/A").id());
 
         assertThat(run("restore", backup, "--shares", "yard/A").succeeded()).contains("hawser reopen 'yard/A'");
 
@@ -169,7 +169,7 @@ class ClosedSharesTest {
         Files.writeString(lines, "{\"share\":\"yard\",\"collection\":\"c\",\"key\":1,\"value\":1}");
         run("import", lines).succeeded();
         run("backup", backup).succeeded();
-        hawser.delete("yard");
+        hawser.delete("yard", hawser.locate("yard").id());
         run("restore", backup, "--shares", "yard").succeeded();
         assertThat(run("import", lines).failed()).contains("closed by another");
         run("reopen", "yard").succeeded();

@@ -109,22 +109,20 @@ class CommandsTest {
             assertThat(run("status", "-c", addresses, "--shares", "call/").out())
                     .containsPattern("call/7 +[1-9] +[1-3]\n")
                     .doesNotContain("yard");
-            assertThat(run("delete", "-c", addresses, "call/7").out()).isEqualTo("Deleted 'call/7'.\n");
-            assertThat(run("delete", "-c", addresses, "call/7").status()).isEqualTo(1);
+            int formerId = hawser.locate("call/7").id();
+            assertThat(run("delete", "-c", addresses, "call/7").err()).contains("--id " + formerId);
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId).out()).isEqualTo("Deleted 'call/7'.\n");
 
-            hawser.create("call/7");
-            int shareId = hawser.locate("call/7").id();
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(shareId - 1))
-                            .status())
-                    .isEqualTo(1);
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", String.valueOf(shareId))
-                            .err())
-                    .contains("--id " + shareId);
+            hawser.create(List.of("call/7", "call/8"));
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId).status()).isEqualTo(1);
+            String ids = hawser.locate("call/7").id() + "," + hawser.locate("call/8").id();
+            assertThat(run("delete", "-c", addresses, "call/7", "call/8").err()).contains("--id " + ids);
+            assertThat(run("delete", "-c", addresses, "call/7", "call/8", "--id", ids).status()).isZero();
             assertThat(hawser.list("call/")).isEmpty();
 
             hawser.create("@call");
             hawser.create("@@call");
-            assertThat(run("delete", "-c", addresses, "@@call").out()).isEqualTo("Deleted '@@call'.\n");
+            assertThat(run("delete", "-c", addresses, "@@call", "--id", hawser.locate("@@call").id()).out()).isEqualTo("Deleted '@@call'.\n");
             assertThat(hawser.list("@")).containsExactly("@call");
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");

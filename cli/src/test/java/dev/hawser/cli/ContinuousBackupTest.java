@@ -60,11 +60,11 @@ class ContinuousBackupTest {
             }
             // No list ever shows this share, so its generation can come only from the history.
             hawser.create("call");
-            hawser.delete("call");
+            hawser.delete("call", hawser.locate("call").id());
             stow(hawser, "yard", "call");
             first = pause();
-            hawser.delete("call");
-            hawser.delete("branch/0");
+            hawser.delete("call", hawser.locate("call").id());
+            hawser.delete("branch/0", hawser.locate("branch/0").id());
             Files.write(lastLog(), new byte[] {0, 0, 1, 0, 7}, StandardOpenOption.APPEND);
             following(cluster, () -> hawser.create("empty"));
         }
@@ -96,11 +96,11 @@ class ContinuousBackupTest {
         try (var cluster = TestCluster.start(1)) {
             Hawser hawser = cluster.connect();
             following(cluster, () -> hawser.create("yard/earlier"));
-            hawser.delete("yard/earlier");
+            hawser.delete("yard/earlier", hawser.locate("yard/earlier").id());
             hawser.admin("create-index", Json.write(numbers));
             hawser.create("yard/passing");
             moment = pause();
-            hawser.delete("yard/passing");
+            hawser.delete("yard/passing", hawser.locate("yard/passing").id());
             hawser.admin("drop-index", Json.write(numbers));
             hawser.admin("create-index", Json.write(seals));
             hawser.create("yard/later");
@@ -181,7 +181,7 @@ class ContinuousBackupTest {
             Hawser hawser = cluster.connect();
             stow(hawser, "yard/1", "call/1");
             stow(hawser, "yard/2", "call/2");
-            following(cluster, () -> hawser.delete("call/1"));
+            following(cluster, () -> hawser.delete("call/1", hawser.locate("call/1").id()));
         }
         try (var other = TestCluster.start(1)) {
             other.connect().create("call/1");

@@ -122,7 +122,7 @@ class ImportExportTest {
                 yard.set("seen", UUID.class).add(tx, new UUID(3, 4));
                 yard.counter("moves").add(tx, -5);
             });
-            old.delete("all/gone");
+            old.delete("all/gone", old.locate("all/gone").id());
             old.create("all/gone");
             stored = boxIn(old);
             Files.writeString(

@@ -57,7 +57,7 @@ class PastTest {
             assertThat(hawser("get", gateway, "--at", commits.get(1).position(), "port/yard")
                             .succeeded())
                     .isEmpty();
-            planner.delete("port/ship");
+            planner.delete("port/ship", planner.locate("port/ship").id());
             planner.create("port/ship");
             assertThat(hawser("history", gateway, "--since", noon, "port/ship")
                             .succeeded()

@@ -186,7 +186,7 @@ class RecoverTest {
         Ref<String> ship = hawser.create("call").map("ships", String.class).ref("ship");
         SharedMap<String, Slot> slots = hawser.open("yard").map("slots", Slot.class);
         hawser.runAsync(tx -> slots.put(tx, "A1", new Slot(ship))).join();
-        hawser.delete("call");
+        hawser.delete("call", hawser.locate("call").id());
     }
 
     private void recoverFromOneOldFolder(Thread follower) throws InterruptedException {

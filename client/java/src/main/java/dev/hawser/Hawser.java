@@ -135,26 +135,14 @@ public interface Hawser extends AutoCloseable {
      * place whole, or not at all. Every process that has the share open is told: see {@link Share#isDeleted} and {@link
      * Changes#deletedShares}.
      *
-     * @return false if there was no such share
-     * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
-     *     cluster finishes it. Repeat it only with {@link #delete(String, int)}, as this call means whichever share has the name
-     * @throws HawserException if this repeats such a call on the same connection, and the name has a new share by now. That share is left
-     *     alone, however often the call is repeated, until {@link #delete(String, int)} names it
-     */
-    boolean delete(String name);
-
-    /** Does what {@link #delete(String)} does, without blocking. Once the order has gone out, {@code cancel} returns false. */
-    CompletableFuture<Boolean> deleteAsync(String name);
-
-    /**
-     * Does what {@link #delete(String)} does, but only to the share with this {@linkplain ShareLocation#id id}. So any process may repeat
-     * it at any time.
-     *
+     * @param id what {@link #locate} has said. Only that share is deleted, so any process may repeat the call at any time
      * @return false if the name has no share, or another one
+     * @throws UnavailableException if it did not finish by the deadline, as when a commit on the share is in doubt. If it has begun, the
+     *     cluster finishes it. Repeat it with the same id
      */
     boolean delete(String name, int id);
 
-    /** Does what {@link #delete(String, int)} does, without blocking. */
+    /** Does what {@link #delete} does, without blocking. Once the order has gone out, {@code cancel} returns false. */
     CompletableFuture<Boolean> deleteAsync(String name, int id);
 
     /**

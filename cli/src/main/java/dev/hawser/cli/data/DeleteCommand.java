@@ -1,5 +1,7 @@
 package dev.hawser.cli.data;
 
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.cli.common.ConnectOptions;
@@ -18,7 +20,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "It takes the admin right on each. Processes that have one open are told, and its name can be used again.",
         exitCodeListHeading = "%nExit status:%n",
-        exitCodeList = {"0:all were deleted", "1:there was no such share, or the cluster could not delete one"})
+        exitCodeList = {"0:all were deleted", "1:--id was missing, there was no such share, or the cluster could not delete one"})
 public final class DeleteCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
@@ -29,41 +31,32 @@ public final class DeleteCommand extends PrintingCommand {
     @Option(
             names = "--id",
             paramLabel = "ID",
+            split = ",",
             description =
-                    "Delete the share only if it has this id. A deletion that got no answer says it, for the repeat.")
-    private @Nullable Integer id;
+                    "The id of each share, so that a repeat leaves a later share of that name alone. Without it, the command only prints the ids.")
+    private List<Integer> ids = new ArrayList<>();
 
     @Override
     public Integer call() {
-        if (id != null && Objects.requireNonNull(names).size() > 1) {
-            throw new IllegalArgumentException("With --id, name only one share.");
+        List<String> shares = Objects.requireNonNull(names);
+        if (!ids.isEmpty() && ids.size() != shares.size()) {
+            throw new IllegalArgumentException("Give --id one id for each share, in their order and separated by commas.");
         }
         int status = 0;
         try (Hawser hawser = cluster.connect()) {
-            for (String name : Objects.requireNonNull(names)) {
-                if (delete(hawser, name)) {
-                    out().println("Deleted '" + name + "'.");
+            if (ids.isEmpty()) {
+                throw new IllegalArgumentException("Nothing was deleted. To delete for good what has these names now, add: --id "
+                        + shares.stream().map(name -> String.valueOf(hawser.locate(name).id())).collect(Collectors.joining(",")));
+            }
+            for (int i = 0; i < shares.size(); i++) {
+                if (hawser.delete(shares.get(i), ids.get(i))) {
+                    out().println("Deleted '" + shares.get(i) + "'.");
                 } else {
-                    err().println("hawser: There is no share '" + name
-                            + (id == null ? "'." : "' with the id " + id + "."));
+                    err().println("hawser: There is no share '%s' with the id %d.".formatted(shares.get(i), ids.get(i)));
                     status = 1;
                 }
             }
         }
         return status;
-    }
-
-    private boolean delete(Hawser hawser, String name) {
-        int meant;
-        try {
-            meant = id != null ? id : hawser.locate(name).id();
-        } catch (NoSuchShareException absent) {
-            // This calls off any creation that is still on its way.
-            return hawser.delete(name);
-        }
-        // It is said beforehand, as the command may be killed while it waits.
-        err().println("Deleting '%s'. If this does not finish, repeat it with --id %d.".formatted(name, meant));
-        err().flush();
-        return hawser.delete(name, meant);
     }
 }

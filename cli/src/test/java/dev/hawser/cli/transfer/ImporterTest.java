@@ -191,7 +191,7 @@ class ImporterTest {
         List<String> lines = linesFor(3, fresh, gone.name(), newShare().name());
         assertThatThrownBy(() -> load(lines, Rule.REFUSE, number -> queued(gone).isEmpty()))
                 .hasMessageContaining("killed");
-        hawser.delete(gone.name());
+        hawser.delete(gone.name(), hawser.locate(gone.name()).id());
 
         load(lines, Rule.REFUSE, number -> true);
 
@@ -315,7 +315,7 @@ class ImporterTest {
         try (var scratch = new ScratchFile(folder)) {
             Staging staged = stage(linesFor(3, name), scratch);
             var importer = new Importer(loading, staged, false);
-            hawser.delete(name);
+            hawser.delete(name, hawser.locate(name).id());
             hawser.create(name);
 
             assertThatThrownBy(() -> importer.load(
@@ -347,7 +347,7 @@ class ImporterTest {
             Spool spool = scratch.newSpool();
             RollingCopy copy = Copies.fill(spool, loading, yard.name(), patience);
             commit(tx -> slots.delete(tx, "a"));
-            hawser.delete(call.name());
+            hawser.delete(call.name(), hawser.locate(call.name()).id());
 
             ReferencedShares referenced = ReferencedShares.settle(loading, spool, yard.name(), copy, patience);
 

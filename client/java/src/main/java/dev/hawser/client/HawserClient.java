@@ -237,16 +237,6 @@ public final class HawserClient implements Hawser {
     }
 
     @Override
-    public boolean delete(String name) {
-        return awaitOrder(() -> engine.questions.delete(name));
-    }
-
-    @Override
-    public CompletableFuture<Boolean> deleteAsync(String name) {
-        return orderOffLoop(engine.questions.delete(name));
-    }
-
-    @Override
     public boolean delete(String name, int id) {
         return awaitOrder(() -> engine.questions.delete(name, id));
     }

@@ -60,8 +60,6 @@ final class Questions {
     private final Views views;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
 
-    /** By name, the ids of the shares whose deletion ended without an answer. A repeat of such a call must not delete another share. */
-    private final Map<String, Integer> unfinishedDeletions = Collections.synchronizedMap(new LinkedHashMap<>());
 
     Questions(
             ClientSettings settings,
@@ -203,53 +201,20 @@ final class Questions {
      * The request names the share's id, since it may be repeated after another share has taken the name.
      * This process drops its own copy at once, or it would be given that if it created the name again.
      */
-    Order<Boolean> delete(String name) {
-        return asCall(call -> find(name)
-                .thenCompose(found -> deleteUnlessNew(name, found.share(), call))
-                .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
-                        ? deleteAbsent(name, call)
-                        : CompletableFuture.failedFuture(failure)));
-    }
-
     Order<Boolean> delete(String name, int share) {
         return asCall(call -> find(name)
                 .thenCompose(found -> found.share() == share
                         ? orderDeletion(name, share, call)
                         : CompletableFuture.completedFuture(false))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
-                        ? CompletableFuture.completedFuture(false)
-                        : CompletableFuture.failedFuture(failure))
-                .thenApply(deleted -> {
-                    unfinishedDeletions.remove(name, share);
-                    return deleted;
-                }));
-    }
-
-    private CompletableFuture<Boolean> deleteUnlessNew(String name, int share, Order<Boolean> call) {
-        if (call.isDone()) {
-            return call;
-        }
-        Integer earlier = unfinishedDeletions.get(name);
-        if (earlier != null && earlier != share) {
-            throw new HawserException(
-                    ("The share '%s' that an earlier call could not finish deleting is gone. The name now belongs"
-                                    + " to a new share, which has been left alone. To delete that one too, call delete(\"%1$s\", %2$d).")
-                            .formatted(name, share));
-        }
-        return orderDeletion(name, share, call);
+                        ? deleteAbsent(name, call)
+                        : CompletableFuture.failedFuture(failure)));
     }
 
     private CompletableFuture<Boolean> orderDeletion(String name, int share, Order<Boolean> call) {
         if (!call.tryGive()) {
             return call;
         }
-        call.whenComplete((deleted, failure) -> {
-            if (failure == null) {
-                unfinishedDeletions.computeIfPresent(name, (unused, other) -> other <= share ? null : other);
-            } else if (failure instanceof UnavailableException || call.isCancelled()) {
-                rememberUnfinished(name, share);
-            }
-        });
         return order(call, number -> new ToGateway.Delete(number, share), ToProcess.Done.class)
                 .thenApply(done -> {
                     views.onDeleted(List.of(share));
@@ -263,19 +228,8 @@ final class Questions {
                                 : failure));
     }
 
-    private void rememberUnfinished(String name, int share) {
-        synchronized (unfinishedDeletions) {
-            unfinishedDeletions.put(name, share);
-            if (unfinishedDeletions.size() > MAX_UNANSWERED) {
-                unfinishedDeletions.remove(
-                        unfinishedDeletions.keySet().iterator().next());
-            }
-        }
-    }
-
     /** An order to create the share may still be on its way, from a call that has given up. */
     private CompletableFuture<Boolean> deleteAbsent(String name, CompletableFuture<Boolean> call) {
-        call.thenRun(() -> unfinishedDeletions.remove(name));
         return order(call, number -> new ToGateway.Delete(number, 0, name), ToProcess.Done.class)
                 .thenApply(done -> false);
     }

@@ -156,7 +156,7 @@ class LeavingACallTest extends ClientStory {
 
     @Test
     void aDeletionThatHasNotGoneOutIsCancelled() {
-        var deletion = client.deleteAsync("yard");
+        var deletion = client.deleteAsync("yard", YARD);
         int request = gateway.take(ToGateway.Locate.class).request();
 
         assertThat(deletion.cancel(true)).isTrue();

@@ -320,7 +320,7 @@ class ViewsTest extends ClientStory {
 
         assertThatThrownBy(() -> done(client.openAsync(tooMany))).hasMessageContaining("One call may name");
         assertThatThrownBy(() -> done(client.createAsync(List.of("n\uD83D")))).hasMessageContaining("surrogate");
-        assertThatThrownBy(() -> done(client.deleteAsync("n\uD83D"))).hasMessageContaining("surrogate");
+        assertThatThrownBy(() -> done(client.deleteAsync("n\uD83D", 1))).hasMessageContaining("surrogate");
         assertThat(gateway.takeAll(ToGateway.Open.class)).isEmpty();
     }
 }

@@ -105,16 +105,6 @@ final class TracedHawser implements Hawser {
     }
 
     @Override
-    public boolean delete(String name) {
-        return hawser.delete(name);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> deleteAsync(String name) {
-        return hawser.deleteAsync(name);
-    }
-
-    @Override
     public boolean delete(String name, int id) {
         return hawser.delete(name, id);
     }

@@ -83,7 +83,7 @@ class CrowdsTest {
         assertThat(atOnce(30, i -> statusOf(request("entries?share=lists&collection=jobs&kind=list"))))
                 .contains(200)
                 .isSubsetOf(200, 429, 503);
-        service.delete("lists");
+        service.delete("lists", service.locate("lists").id());
     }
 
     @Test
@@ -104,7 +104,7 @@ class CrowdsTest {
                                         "ID", service.newTransactionId().toString()))))))
                 .contains(200)
                 .isSubsetOf(200, 429, 503);
-        service.delete("posts");
+        service.delete("posts", service.locate("posts").id());
     }
 
     @Test
@@ -127,7 +127,7 @@ class CrowdsTest {
                                 response -> summaryOfFirstCommit(response.body()), task -> new Thread(task).start()));
 
         assertThat(summaries).containsOnly("150 changes, 149 deletes, whole");
-        service.delete("scans");
+        service.delete("scans", service.locate("scans").id());
     }
 
     private static String summaryOfFirstCommit(Stream<String> lines) {
@@ -205,7 +205,7 @@ class CrowdsTest {
             }
             assertThat(ranges.get(i).size(callers.get(i).lastWholeSnapshot())).isEqualTo(4_000);
         }
-        service.delete("yard");
+        service.delete("yard", service.locate("yard").id());
     }
 
     @Test

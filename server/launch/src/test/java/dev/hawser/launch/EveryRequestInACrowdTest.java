@@ -222,7 +222,7 @@ class EveryRequestInACrowdTest {
             assertThat(List.of(answer.nextValue(), answer.nextValue(), answer.nextValue()))
                     .containsExactly(JsonToken.END_ARRAY, JsonToken.VALUE_NULL, JsonToken.END_OBJECT);
         }
-        service.delete(schedule.name());
+        service.delete(schedule.name(), service.locate(schedule.name()).id());
     }
 
     private static HttpURLConnection dial(String target) throws IOException {

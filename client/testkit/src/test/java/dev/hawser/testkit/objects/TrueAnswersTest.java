@@ -123,7 +123,7 @@ class TrueAnswersTest extends TwoProcesses {
         try (Hawser worker = cluster.connect()) {
             Ref<String> dead =
                     worker.remote(yard.name()).map("slots", String.class).ref("a");
-            us.delete(yard.name());
+            us.delete(yard.name(), us.locate(yard.name()).id());
             us.create(yard.name());
             SharedMap<String, String> slots = worker.remote(yard.name()).map("slots", String.class);
 

@@ -89,7 +89,7 @@ class MirrorTest {
                 planner.run(tx -> keys.forEach(key -> slots.put(tx, key, new Mirror.Container(number))));
                 keys.forEach(key -> expected.put(prefix + key.replace("\0", "\\0"), number.replace("\0", "\\0")));
                 if (step % 12 == 11) {
-                    planner.delete(share);
+                    planner.delete(share, planner.locate(share).id());
                     expected.keySet().removeIf(slot -> slot.startsWith(prefix));
                 }
             }
@@ -130,7 +130,7 @@ class MirrorTest {
         planner.createFeed("mirror", "yard/*", Feed.Start.NOW);
         planner.run(tx -> slots.delete(tx, "a"));
         planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU9")));
-        planner.delete("yard/old");
+        planner.delete("yard/old", planner.locate("yard/old").id());
     }
 
     @Test

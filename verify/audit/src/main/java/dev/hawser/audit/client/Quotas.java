@@ -103,7 +103,8 @@ public final class Quotas {
                     stored - 1,
                     size instanceof Outcome.Committed<Integer> read ? read.value() : size);
 
-            Waits.patiently(patience, () -> hawser.delete("files"));
+            int id = Waits.patiently(patience, () -> hawser.locate("files")).id();
+            Waits.patiently(patience, () -> hawser.delete("files", id));
             note(
                     Topic.FULL_HEAP,
                     "room after the share is deleted",

@@ -50,8 +50,9 @@ public final class ShipAgent implements AutoCloseable {
                     giveNumber(Block.of(number, share));
                 }
                 cue.rest(LONGEST_STAY_MILLIS, dice);
+                int id = Waits.patiently(patience, () -> hawser.locate(name)).id();
                 long askedNanos = System.nanoTime();
-                Waits.patiently(patience, () -> hawser.delete(name));
+                Waits.patiently(patience, () -> hawser.delete(name, id));
                 recorder.add(new Event.Deleted(number, askedNanos, System.nanoTime()));
             }
         } catch (RuntimeException e) {

@@ -71,11 +71,11 @@ public final class ApiCommand implements Callable<Integer> {
                         3,
                         turn -> command("get", "-c", gateways, name, "boxes", LibraryCalls.key(1)));
                 timings.time("hawser get: all", size, 3, turn -> command("get", "-c", gateways, name));
-                hawser.delete(name);
+                hawser.delete(name, hawser.locate(name).id());
                 for (Consumer<Share> collection :
                         List.<Consumer<Share>>of(calls::timeSet, calls::timeQueue, calls::timeList)) {
                     collection.accept(hawser.create(name));
-                    hawser.delete(name);
+                    hawser.delete(name, hawser.locate(name).id());
                 }
             }
         }

@@ -1,5 +1,7 @@
 package dev.hawser.simulation.workload;
 
+import java.util.concurrent.CompletionException;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
 import dev.hawser.Outcome;
@@ -42,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  * every snapshot a call has exactly the moves that the quay refers to, and at the end the quay has exactly those that committed.
  */
 public final class Port {
-    private static final Pattern DELETE_BY_ID = Pattern.compile("new share.* delete\\(\".*\", (\\d+)\\)");
     private static final String QUAY = "quay";
     private static final Duration DEADLINE = Duration.ofSeconds(3);
 
@@ -156,8 +157,6 @@ public final class Port {
 
         private final Set<String> creating = new TreeSet<>();
 
-        /** For each deletion that had no answer, the generation that this process had then. The call meant that one, or a later one. */
-        private final Map<String, PriorityQueue<Long>> unansweredDeletions = new TreeMap<>();
 
         /** The shares of whose deletion the watcher must be told. */
         private final Set<String> watched = new TreeSet<>();
@@ -226,30 +225,23 @@ public final class Port {
 
         /** Whatever share the call finds under the name, the one that this process had is gone when it returns. */
         private void delete(Share call) {
-            delete(call, () -> client.hawser().deleteAsync(call.name()));
-        }
-
-        private void delete(Share call, Supplier<CompletableFuture<Boolean>> deletion) {
             callsUnderWay++;
             deletionsBegun.merge(call.name(), 1, Integer::sum);
             kept.remove(call.name());
-            client.when(deletion.get(), (found, failure) -> {
+            CompletableFuture<Boolean> deletion = client.hawser()
+                    .locateAsync(call.name())
+                    .thenCompose(found -> client.hawser().deleteAsync(call.name(), found.id()))
+                    .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
+                            ? CompletableFuture.completedFuture(false)
+                            : CompletableFuture.failedFuture(failure));
+            client.when(deletion, (found, failure) -> {
                 callsUnderWay--;
                 deletionsEnded.merge(call.name(), 1, Integer::sum);
-                PriorityQueue<Long> unanswered =
-                        unansweredDeletions.computeIfAbsent(call.name(), name -> new PriorityQueue<>());
-                if (failure instanceof UnavailableException) {
-                    unanswered.add(generationOf(call));
-                } else if (found == null) {
-                    // After a deletion without an answer, calls by name alone spare a new share until one gives its id.
-                    // Each says that the old share is gone, and is held to it.
-                    Matcher advice = DELETE_BY_ID.matcher(String.valueOf(failure));
-                    Violation.require(advice.find() && !unanswered.isEmpty(), () -> client + " failed: " + failure);
-                    deletedThrough.merge(call.name(), unanswered.element(), Math::max);
-                    int id = Integer.parseInt(advice.group(1));
-                    delete(call, () -> client.hawser().deleteAsync(call.name(), id));
-                } else {
+                if (found != null) {
                     deletedThrough.merge(call.name(), generationOf(call), Math::max);
+                } else {
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    Violation.require(cause instanceof UnavailableException, () -> client + " failed: " + failure);
                 }
             });
         }

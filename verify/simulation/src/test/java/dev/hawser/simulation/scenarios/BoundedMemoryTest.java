@@ -224,7 +224,7 @@ class BoundedMemoryTest {
         story.await(late.hawser().createAsync(longNames(0, 400)));
         assertThat(run(story, late, tx -> items(late).delete(tx, 0))).isInstanceOf(Outcome.Committed.class);
 
-        longNames(0, 400).forEach(name -> story.await(late.hawser().deleteAsync(name)));
+        longNames(0, 400).forEach(name -> story.await(late.hawser().deleteAsync(name, story.idOf(name))));
         story.await(late.hawser().createAsync(longNames(9, 400)));
     }
 

@@ -31,14 +31,14 @@ class CrowdedOrdersTest {
         List<SimulatedClient> clients = connect(20);
 
         allSucceed(500, i -> clients.get(i % 20).hawser().createAsync(List.of("call/" + i)));
-        allSucceed(500, i -> clients.get(i % 20).hawser().deleteAsync("call/" + i));
+        allSucceed(500, i -> clients.get(i % 20).hawser().deleteAsync("call/" + i, story.idOf("call/" + i)));
     }
 
     @Test
     void manyProcessesDeleteTheSameShareAtOnce() {
         List<SimulatedClient> clients = connect(200);
 
-        allSucceed(200, i -> clients.get(i).hawser().deleteAsync("share1"));
+        allSucceed(200, i -> clients.get(i).hawser().deleteAsync("share1", story.idOf("share1")));
     }
 
     @Test
@@ -58,7 +58,7 @@ class CrowdedOrdersTest {
         story.cluster.links().lengthen(client.name(), Micros.ofMillis(500));
 
         allSucceed(1, i -> client.hawser().createAsync(List.of("call/1")));
-        allSucceed(1, i -> client.hawser().deleteAsync("call/1"));
+        allSucceed(1, i -> client.hawser().deleteAsync("call/1", story.idOf("call/1")));
     }
 
     @Test
@@ -67,7 +67,7 @@ class CrowdedOrdersTest {
         SimulatedClient deleter = story.connect("share0");
         story.cluster.links().lengthen(deleter.name(), Micros.ofMillis(200));
 
-        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1");
+        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1", story.idOf("share1"));
         while (!deletion.isDone()) {
             var unused = creator.hawser().createAsync(List.of("share1"));
             story.passMillis(50);
@@ -84,7 +84,7 @@ class CrowdedOrdersTest {
         story.cluster.links().lengthen(deleter.name(), Micros.ofMillis(75));
         Answer<Integer> ignored = Answer.of(none -> {}, problem -> {});
 
-        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1");
+        CompletableFuture<Boolean> deletion = deleter.hawser().deleteAsync("share1", story.idOf("share1"));
         while (!deletion.isDone()) {
             Confirmation.atOnce(confirmation ->
                     story.gateway().catalog().deleteAbsent("share1", confirmation, writer.loop(), ignored));
@@ -100,7 +100,7 @@ class CrowdedOrdersTest {
         var operator = new Operator(story);
         Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Piece);
         story.await(operator.send("move", Order.forMove("share1", 3 - story.stage.groupOf("share1"))));
-        CompletableFuture<Boolean> deletion = operator.client().hawser().deleteAsync("share1");
+        CompletableFuture<Boolean> deletion = operator.client().hawser().deleteAsync("share1", story.idOf("share1"));
         story.passMillis(500);
         assertThat(deletion).isNotDone();
 
@@ -112,7 +112,7 @@ class CrowdedOrdersTest {
         List<SimulatedClient> clients = connect(100);
         clients.forEach(client -> story.cluster.links().lengthen(client.name(), Micros.ofMillis(75)));
 
-        allSucceed(100, i -> clients.get(i).hawser().deleteAsync("call/1"));
+        allSucceed(100, i -> clients.get(i).hawser().deleteAsync("call/1", story.idOf("call/1")));
     }
 
     private List<SimulatedClient> connect(int count) {

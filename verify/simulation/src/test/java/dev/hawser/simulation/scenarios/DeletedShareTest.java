@@ -79,7 +79,7 @@ class DeletedShareTest {
         planner.hawser().watch(Runnable::run, (snapshot, changes) -> heard.addAll(call.changedKeys(changes)));
         story.await(operator.hawser().runAsync(tx -> operators.put(tx, "last", "loaded")));
 
-        story.await(planner.hawser().deleteAsync(CALL));
+        story.await(planner.hawser().deleteAsync(CALL, story.idOf(CALL)));
 
         assertThat(planner.share(CALL).isDeleted()).isTrue();
         assertThat(heard).containsExactly("last");
@@ -165,7 +165,7 @@ class DeletedShareTest {
         TransactionId id = planner.hawser().newTransactionId();
         var loading = load("box", TransactionOptions.DEFAULT.withId(id));
         story.passMillis(50);
-        var deleting = operator.hawser().deleteAsync(CALL);
+        var deleting = operator.hawser().deleteAsync(CALL, story.idOf(CALL));
         story.passMillis(4_000);
         assertThat(deleting).isNotDone();
         assertThat(story.await(planner.hawser().listAsync(""))).contains(YARD).doesNotContain(CALL);
@@ -244,7 +244,7 @@ class DeletedShareTest {
     void theClusterFinishesADeletionAfterItsCallerAndEveryServerHaveDied(int step) {
         story.await(load("box"));
         List<Runnable> asked = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToGroup.Delete);
-        operator.hawser().deleteAsync(CALL);
+        operator.hawser().deleteAsync(CALL, story.idOf(CALL));
         story.cluster.await(() -> !asked.isEmpty(), Micros.ofSeconds(1), () -> "the directory decides");
         story.cluster.timeline().runFor(500L * step);
 
@@ -264,7 +264,7 @@ class DeletedShareTest {
         story.passMillis(15_000);
         Runnable letMove = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Piece);
         story.await(operator.hawser().adminAsync("move", "{\"share\":\"" + CALL + "\",\"group\":3}"));
-        var deleting = operator.hawser().deleteAsync(CALL);
+        var deleting = operator.hawser().deleteAsync(CALL, story.idOf(CALL));
         story.passMillis(1_000);
         assertThat(deleting).isNotDone();
         story.await(load("another"));
@@ -288,7 +288,7 @@ class DeletedShareTest {
         });
         story.await(operator.open(List.of("brief")));
         stopCopying.run();
-        story.await(operator.hawser().deleteAsync("brief"));
+        story.await(operator.hawser().deleteAsync("brief", story.idOf("brief")));
 
         copies.forEach(Runnable::run);
         story.passMillis(500);
@@ -309,7 +309,7 @@ class DeletedShareTest {
             List<Share> shares = story.await(planner.hawser().createAsync(names));
             story.await(planner.hawser()
                     .runAsync(tx -> shares.forEach(share -> boxesIn(share).put(tx, "box", "x".repeat(500)))));
-            names.stream().map(operator.hawser()::deleteAsync).toList().forEach(story::await);
+            names.stream().map(name -> operator.hawser().deleteAsync(name, story.idOf(name))).toList().forEach(story::await);
         }
         story.passMillis(2_000);
 
@@ -388,7 +388,7 @@ class DeletedShareTest {
     }
 
     private boolean delete() {
-        return story.await(operator.hawser().deleteAsync(CALL));
+        return story.await(operator.hawser().deleteAsync(CALL, story.idOf(CALL)));
     }
 
     private void awaitNews() {

@@ -182,7 +182,7 @@ class FinalNoTest {
         if (registerChanges) {
             story.await(mover.hawser().runAsync(tx -> register(mover).put(tx, "ship", YARD)));
         }
-        story.await(mover.hawser().deleteAsync("share2"));
+        story.await(mover.hawser().deleteAsync("share2", story.idOf("share2")));
         mend.run();
         story.passMillis(3_000);
         return noting;

@@ -51,7 +51,7 @@ class FindBesideAnOutageTest {
         story.cluster.silenceGroup(2);
         story.passMillis(3_000);
 
-        var deleted = reader.hawser().deleteAsync("share0-old");
+        var deleted = reader.hawser().deleteAsync("share0-old", story.idOf("share0-old"));
         story.passMillis(2_000);
 
         assertThat(List.of(inDoubt, deleted)).noneMatch(CompletableFuture::isDone);

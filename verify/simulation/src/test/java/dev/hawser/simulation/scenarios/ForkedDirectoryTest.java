@@ -252,7 +252,7 @@ class ForkedDirectoryTest {
             }
             return to.kind() != Mailbox.Kind.RAFT || !lagging.contains(to.server());
         });
-        var unused = deleter.hawser().deleteAsync("yard");
+        var unused = deleter.hawser().deleteAsync("yard", story.idOf("yard"));
         cluster.timeline().runFor(Micros.ofMillis(100));
         deleter.hawser().close();
         other.cutPower();

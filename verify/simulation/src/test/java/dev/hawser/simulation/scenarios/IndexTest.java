@@ -121,7 +121,7 @@ class IndexTest {
         commit(tx -> slots("yard/1").put(tx, "a", new Box("X")));
         assertThat(find("X")).containsExactly("yard/1:slots/a");
 
-        story.await(client.hawser().deleteAsync("yard/1"));
+        story.await(client.hawser().deleteAsync("yard/1", story.idOf("yard/1")));
         commit(tx -> slots("yard/2").put(tx, "long".repeat(20), new Box("X")));
 
         assertThat(find("X")).containsExactly("yard/2:slots/" + "long".repeat(20));

@@ -326,7 +326,7 @@ class LeaseTest {
                 .limit(5_000)
                 .toList();
         story.passMillis(500);
-        story.await(hawser.deleteAsync("call"));
+        story.await(hawser.deleteAsync("call", story.idOf("call")));
         story.passMillis(1_000);
         long bytesBefore = story.gateway().liveBytes();
 

@@ -34,7 +34,7 @@ class LittleRoomTest {
         fillTo(50);
 
         mend.run();
-        var deleted = client.hawser().deleteAsync("share0");
+        var deleted = client.hawser().deleteAsync("share0", story.idOf("share0"));
         story.passMillis(8_000);
 
         assertThat(deleted).isCompleted();

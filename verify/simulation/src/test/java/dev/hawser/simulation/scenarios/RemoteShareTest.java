@@ -239,7 +239,7 @@ class RemoteShareTest {
         assertThat(this.<Long>commit(owner, owner.share("share0").counter("visits")::get))
                 .isEqualTo(1);
 
-        story.await(owner.hawser().deleteAsync("share0"));
+        story.await(owner.hawser().deleteAsync("share0", story.idOf("share0")));
         story.await(owner.open(List.of("share0")));
         assertThat(failureOf(tx -> remote.counter("visits").add(tx, 1))).isInstanceOf(ShareDeletedException.class);
     }

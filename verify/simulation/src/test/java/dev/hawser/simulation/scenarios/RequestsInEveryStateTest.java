@@ -139,7 +139,7 @@ class RequestsInEveryStateTest {
         requests.put("resolve", hawser.resolveAsync(used));
         requests.put("resolve-unused", hawser.resolveAsync(hawser.newTransactionId()));
         requests.put("create", story.cluster.newClient(0).open(List.of("new")));
-        requests.put("delete", hawser.deleteAsync("old"));
+        requests.put("delete", hawser.deleteAsync("old", story.idOf("old")));
         requests.put("list", hawser.listAsync(""));
         if (state != State.FULL) {
             // The tiny heaps of that state give one session no room for it beside all the others.

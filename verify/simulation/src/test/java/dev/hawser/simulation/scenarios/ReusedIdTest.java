@@ -187,7 +187,7 @@ class ReusedIdTest {
         Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.Validate);
         var use = count(first, "share0", "share1");
         story.passMillis(50);
-        story.await(second.hawser().deleteAsync("share0"));
+        story.await(second.hawser().deleteAsync("share0", story.idOf("share0")));
 
         story.gateway().kill();
         story.gateway().start();
@@ -203,7 +203,7 @@ class ReusedIdTest {
         Wiretap.lose(story.cluster, (to, message) -> message instanceof ToLane.Voted);
         var use = count(first, "share1", "share2");
         story.passMillis(50);
-        story.await(second.hawser().deleteAsync("share2"));
+        story.await(second.hawser().deleteAsync("share2", story.idOf("share2")));
         Runnable mend = Wiretap.lose(
                 story.cluster,
                 (to, message) -> message instanceof ToLane.Fenced fenced && fenced.time() > forged.time());

@@ -1,5 +1,7 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.server.directory.ShareEntry;
+import java.util.stream.Stream;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
@@ -88,6 +90,16 @@ final class Scenario {
 
     SimulatedServer leaderOf(String share) {
         return cluster.server(Objects.requireNonNull(leaders.get(stage.groupOf(share))));
+    }
+
+    /** Returns the id of the newest share of this name that a running server knows, or 0. */
+    int idOf(String share) {
+        return cluster.servers().stream()
+                .filter(SimulatedServer::isUp)
+                .flatMap(server -> Stream.ofNullable(server.catalog().share(share)))
+                .mapToInt(ShareEntry::id)
+                .max()
+                .orElse(0);
     }
 
     SimulatedServer gateway() {

@@ -17,7 +17,7 @@ class UnansweredDeleteTest {
 
     @Test
     void aDeleteThatLacksItsTicketDeletesNothingUntilItGetsOne() {
-        var deleting = caller.hawser().deleteAsync("call");
+        var deleting = caller.hawser().deleteAsync("call", story.idOf("call"));
         Runnable mend = cutAnswersAfter(ToGateway.Delete.class);
         story.passMillis(4_000);
         assertThat(other.share("call").isDeleted()).isFalse();
@@ -31,7 +31,7 @@ class UnansweredDeleteTest {
 
     @Test
     void oneThatHasBeenConfirmedTakesEffectUnheardAndItsRepeatSparesALaterShare() {
-        var deleting = caller.hawser().deleteAsync("call");
+        var deleting = caller.hawser().deleteAsync("call", story.idOf("call"));
         Runnable mend = cutAnswersAfter(ToGateway.Confirm.class);
         story.passMillis(2_000);
         assertThat(other.share("call").isDeleted()).isTrue();

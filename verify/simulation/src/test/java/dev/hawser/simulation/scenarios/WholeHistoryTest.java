@@ -147,7 +147,7 @@ class WholeHistoryTest extends FeedStory {
         story.passMillis(2_000);
         story.cluster.server(1).kill();
         story.passMillis(3_000);
-        story.await(client.hawser().deleteAsync("share1"));
+        story.await(client.hawser().deleteAsync("share1", story.idOf("share1")));
         story.passMillis(3_000);
         client.process().kill();
         recover(List.of(story.cluster.server(1), story.cluster.server(4)));
