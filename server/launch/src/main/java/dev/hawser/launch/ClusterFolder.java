@@ -1,5 +1,6 @@
 package dev.hawser.launch;
 
+import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.host.Founder;
 import dev.hawser.server.host.config.ServerConfig;
 import java.io.IOException;
@@ -127,7 +128,10 @@ public record ClusterFolder(Path path) {
         security().ifPresent(security -> settings.putAll(security.serverSettings()));
         settings.putAll(plan.settings);
         try {
-            Files.createDirectories(serverFolder(id));
+            if (!FileDisk.keepsBirths(Files.createDirectories(serverFolder(id)))) {
+                // A cluster for trials and tests must start on any machine.
+                settings.putIfAbsent(ServerConfig.UNDETECTED_COPIES, "true");
+            }
             Files.write(
                     configFile(id),
                     settings.entrySet().stream().map(ClusterFolder::toToml).toList());

@@ -92,6 +92,7 @@ public final class HostedServer {
                         .filter(problem -> !problem.isEmpty())
                         .collect(Collectors.joining("; "));
         FileDisk disk = keep(opened, FileDisk.lock(config.data()));
+        config.requireDetectableCopies(disk.keepsBirths());
         warnIfHeapIsTooSmall(CheckpointFolder.bytesOn(disk));
         LiveMeters meters = config.monitor() == null ? null : new LiveMeters();
         RealWorld world = keep(

@@ -168,22 +168,29 @@ public final class FileDisk implements Disk, Closeable {
 
     @Override
     public long birthMillis(String name) throws IOException {
+        return keepsBirths() ? creationMillis(folder.resolve(name)) : 0;
+    }
+
+    /** Tells whether files here have times of birth, by which a copy is told from its original. */
+    public boolean keepsBirths() throws IOException {
         Boolean keeps = keepsBirths;
         if (keeps == null) {
-            keeps = probeBirths();
+            synchronized (this) {
+ keeps = keepsBirths(folder);
+}
             keepsBirths = keeps;
         }
-        return keeps ? creationMillis(folder.resolve(name)) : 0;
+        return keeps;
     }
 
     /** Where the file system or the JDK knows no time of birth, the JDK gives that of the last change in its place. */
-    private synchronized boolean probeBirths() throws IOException {
+    public static boolean keepsBirths(Path folder) throws IOException {
         Path probe = folder.resolve(PROBE_NAME);
         Files.deleteIfExists(probe);
         Files.createFile(probe);
         long birth = creationMillis(probe);
         Files.setLastModifiedTime(probe, FileTime.fromMillis(birth + 60_000));
-        boolean stays = creationMillis(probe) == birth;
+        boolean stays = birth != 0 && creationMillis(probe) == birth;
         Files.delete(probe);
         return stays;
     }

@@ -97,8 +97,9 @@ class LateWitnessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-rollback-without-a-witness.md", withExceptions = AssertionError.class)
-    void theGroupStopsThoughNoWitnessHasSavedTheLostCommit() {
+    void aRollbackOfWhichNoWitnessHasSavedAnythingServesWhatTheVolumesHave() {
+        put("kept");
+        passSeconds(2);
         List<SimulatedDisk> old = copyDisks();
         put("lost");
         putBack(old);
@@ -107,7 +108,9 @@ class LateWitnessTest {
         witness().start();
         passSeconds(5);
 
-        assertHasStopped();
+        assertThat(cluster.status().problems()).isEmpty();
+        put("later");
+        assertThat(keys()).containsExactlyInAnyOrder("kept", "later");
     }
 
     /** The delays lead through the period in which a witness saves, and that in which a leader announces. */

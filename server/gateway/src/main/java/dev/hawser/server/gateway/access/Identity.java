@@ -35,6 +35,15 @@ public record Identity(String name, long owner, long validForMicros, List<Grant>
         return grants.stream().anyMatch(grant -> grant.allows(right, share));
     }
 
+    /**
+     * Tells whether it may read the history of the deleted shares that had this name before the present one. A grant with a star is for all
+     * shares that ever match it, and its consumers must get past a name that is used again.
+     */
+    public boolean mayReadEarlierShares(String name) {
+        return may(Right.ADMIN, name)
+                || grants.stream().anyMatch(grant -> grant.pattern().contains("*") && grant.allows(Right.READ, name));
+    }
+
     public boolean mayWriteSomewhere() {
         return grants.stream().anyMatch(grant -> grant.right() != Right.READ);
     }

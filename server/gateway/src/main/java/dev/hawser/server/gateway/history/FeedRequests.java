@@ -41,7 +41,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             exchange.catalog.read(
                     false, exchange.routes.loop(), answer.after(directory -> tellOfRestore(read, directory)));
         } else if (request instanceof ToGateway.ReadFeed read) {
-            Pages.read(exchange, layout, read, answer);
+            Pages.read(exchange, layout, read, answer.after(this::giveIfAllowed));
         } else if (request instanceof ToGateway.FindTime find) {
             exchange.catalog.read(false, exchange.routes.loop(), answer.after(directory -> findTime(find, directory)));
         } else if (request instanceof ToGateway.FindEnd find) {
@@ -135,6 +135,23 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
         return identity.may(Right.READ, pattern)
                 ? null
                 : new Problem(Problem.Code.FORBIDDEN, "the token grants no read right on all of " + pattern);
+    }
+
+    /** To leave out an earlier share of a name would make a silent gap, so the whole page is refused. */
+    private void giveIfAllowed(ToProcess reply) {
+        List<ListedShare> shares = reply instanceof ToProcess.FeedPage page ? page.page().shares() : List.of();
+        for (ListedShare share : shares) {
+            ShareEntry present = exchange.catalog.share(share.name());
+            if (present != null && present.id() > share.id() && !identity.mayReadEarlierShares(share.name())) {
+                fail(
+                        Problem.Code.FORBIDDEN,
+                        ("this part of the history has an earlier share named '%s', which was deleted. To read that takes the admin right on"
+                                        + " it, or a grant with a '*'. Begin at a moment after its deletion, with 'since' or a consumer that starts now")
+                                .formatted(share.name()));
+                return;
+            }
+        }
+        answer.accept(reply);
     }
 
     private @Nullable Problem problemWithPosition(HistoryPosition position) {

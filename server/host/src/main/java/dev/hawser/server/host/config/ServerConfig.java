@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that a server is told at start-up. docs/configuration.md describes each setting.
  *
  * @param advertise the address at which others reach this server
+ * @param allowsUndetectedCopies whether the data folder may be where files have no times of birth
  * @param seeds servers to learn the directory from, by id
  * @param routes addresses that this server uses for others, whatever they advertise
  * @param monitor where metrics and health are served, if anywhere
@@ -22,6 +23,7 @@ public record ServerConfig(
         String listen,
         String advertise,
         Path data,
+        boolean allowsUndetectedCopies,
         boolean store,
         boolean gateway,
         String zone,
@@ -38,6 +40,12 @@ public record ServerConfig(
     public static final String DEFAULT_ADDRESS = "127.0.0.1:7400";
 
     public static final int MAX_ID = 32_767;
+
+    // Off by default, as an old copy of a data folder then passes for the folder itself, which can lose confirmed
+    // commits. It lets a server run on NFS and the like. Turn it on only if no folder is ever copied back
+    // (journal/bugs/an-old-copy-passes-without-times-of-birth.md).
+    public static final String UNDETECTED_COPIES = "allow-undetected-copies";
+
     private static final int MAX_THREADS = 64;
     // Off by default, as it lets anyone on the network read and change everything. It spares an operator the
     // certificates and the cost of TLS, which in one run was a tenth of the servers' processor time and 1 to 2 ms at
@@ -71,6 +79,7 @@ public record ServerConfig(
                 listen,
                 settings.address("advertise").orElse(listen),
                 settings.path("data").orElse(Path.of("")),
+                settings.flag(UNDETECTED_COPIES),
                 roles.contains("store"),
                 roles.contains("gateway"),
                 settings.text("zone").orElse(""),
@@ -90,6 +99,17 @@ public record ServerConfig(
         config.checkExposure(settings);
         settings.finish();
         return config;
+    }
+
+    /** Refuses a store's data folder in which an old copy could not be told from the folder itself, unless that is allowed. */
+    public void requireDetectableCopies(boolean keepsBirths) {
+        if (store && !keepsBirths && !allowsUndetectedCopies) {
+            throw new StartupException(
+                    ("the files in %s have no times of birth, so an old copy of this folder would pass for the folder itself, and"
+                                    + " confirmed commits could be lost. Use a local file system and a current JDK. Or set %s = true, and never copy a"
+                                    + " data folder back")
+                            .formatted(data, UNDETECTED_COPIES));
+        }
     }
 
     /** Returns this server as the directory lists it. */

@@ -23,6 +23,18 @@ class ServerConfigTest {
     }
 
     @Test
+    void aStoreRefusesAFolderWithoutTimesOfBirthUnlessThatIsAllowed() throws IOException {
+        String least = "id = 1\ndata = \"data\"\n";
+        ServerConfig store = load(least, Map.of());
+
+        store.requireDetectableCopies(true);
+        assertThatThrownBy(() -> store.requireDetectableCopies(false))
+                .hasMessageContaining("allow-undetected-copies = true");
+        load(least + "allow-undetected-copies = true", Map.of()).requireDetectableCopies(false);
+        load(least + "roles = [\"gateway\"]", Map.of()).requireDetectableCopies(false);
+    }
+
+    @Test
     void aSmallHeapTakesFewerClientsByDefault() {
         assertThat(Tuning.connectionsThatFit(256 << 20)).isEqualTo(4_096);
         assertThat(Tuning.connectionsThatFit(2L << 30)).isEqualTo(20_000);

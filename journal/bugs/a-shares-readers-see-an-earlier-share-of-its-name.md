@@ -1,0 +1,15 @@
+# The history shows a share's readers a deleted share of that name
+
+Reports: a review of the documents' caveats. Harm: security. State: fixed.
+
+**Found by** a search of the manual for hazards under default settings.
+
+**How it showed.** `call/7` was deleted, and created again for another ship. The new agent's token, with `read:call/7`, could list all that the former agent had written.
+
+**Cause.** Rights go by names, and the history has every share that has had a name.
+
+**Fix.** A gateway refuses a page that has a deleted share whose name now belongs to a later one, unless the reader has `admin` on that name or a grant with a `*` that matches it. It refuses and does not filter, since a consumer would else skip commits in silence.
+
+To demand `admin` of everybody would stop a billing consumer with `read:call/*` for good, as soon as a name was used again while it lagged. Such a grant is for all shares that ever match it. To refuse every deleted share, also one whose name is still free, would keep a consumer of one share from its last commits. So a token that is issued before the new share is created can read the old one until then.
+
+**Test.** `AccessControlTest.theRightToReadAShareDoesNotReachAnEarlierOneOfThatName`.
