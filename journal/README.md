@@ -196,3 +196,4 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [growth](growth.md) | What work grows with the whole cluster, and what became of the runs at four times the port? |
 | [store-cost](store-cost.md) | Where does a store spend its time and memory on a commit, and how much of that could be saved? |
 | [small-heaps](small-heaps.md) | Does the live heap of the smallest servers level off under steady load, with slow subscribers and a lost group? |
+| [order-of-writes](order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, without one round trip for each? |

@@ -1,8 +1,6 @@
 # After a failover, typed text ends as an earlier keystroke
 
-Reports: a tester. Harm: broken promise. State: open.
-
-**For users.** A TypeScript connection's overlapping writes of one entry can commit out of order, above all in a failover, so await each write.
+Reports: a tester. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the clients.
 
@@ -14,6 +12,6 @@ Reports: a tester. Harm: broken promise. State: open.
 
 **Why that was undone.** The tester of the fix started 3,000 calls that each updated one common entry, on a link of 50 ms. One attempt that arrived out of order had all behind it abandoned. After four such waves each call waited for the one before it to end, and 2,500 were refused at their deadline. Without the fix all commit within 2 s. That takes no fault and breaks a promise, so it was the worse bug.
 
-**What is left to try.** The same guard, without counting a miss against a call whose predecessor was abandoned, and with a place on the collection's prefix during the first fetch. The leader must judge that guard before all others: the tester saw an `onlyIf` fail for good, as it was judged before the call that it followed. Waiting for each answer needs no guard, but allows only one write for each round trip.
+**Fix.** The client sends a key's writes in waves, and the last only after the others have committed. [The design](../order-of-writes.md) needs nothing of the servers. Java's asynchronous calls had the same bug, even without a fault, since their bodies run side by side.
 
-**Test.** `write-order.test.ts` is expected to fail.
+**Test.** `write-order.test.ts`, `WriteOrderTest` and `TypedTextTest`.

@@ -195,6 +195,8 @@ test.for([300, 600, 1000])('but calls keep their order while all answers stall f
   await vi.advanceTimersByTimeAsync(stallMs);
   for (let request = GLIMPSE + 5; request >= GLIMPSE; request--) await gateway.fetchedNothing(request, 3);
 
+  expect(sentIds()).toEqual([ids[0]]);
+  await gateway.commit(ids[0], 101);
   expect(sentIds()).toEqual(ids);
 });
 
@@ -213,6 +215,8 @@ test('so do an add and a later set of its counter', async () => {
   await vi.advanceTimersByTimeAsync(10);
   await gateway.fetchedNothing(GLIMPSE, 3);
 
+  expect(inOrderSent(gateway, ids)).toEqual([ids[0]]);
+  await gateway.commit(ids[0], 101);
   expect(inOrderSent(gateway, ids)).toEqual(ids);
 });
 

@@ -16,12 +16,12 @@ async function booking() {
     (now) => ({ count: lifts.get(now), queued: gate.values(now), note: yard.get(now, 'note'), loaded: ship.keys(now) }),
     (view) => views.push(view!),
   );
-  async function book(name: string, deadlineMs = 10_000) {
+  async function book(name: string, deadlineMs = 10_000, setsNote = true) {
     const id = hawser.newTransactionId();
     const body = (tx: Transaction) => {
       lifts.add(tx, 1);
       gate.append(tx, name);
-      yard.put(tx, 'note', name);
+      if (setsNote) yard.put(tx, 'note', name);
       ship.put(tx, name, name);
     };
     void hawser.tryTransact(body, { id, deadlineMs, optimistic: true });
@@ -31,11 +31,11 @@ async function booking() {
   return { gateway, hawser, views, book };
 }
 
-const changesOf = (name: string, time: number): Change[][] => [
+const changesOf = (name: string, time: number, setsNote = true): Change[][] => [
   [
     { kind: 'add', key: 'lifts\x07', delta: 1n },
     { kind: 'put', key: `gate\x08${time}`, object: encodeObject(name) },
-    putSlot('note', name),
+    ...(setsNote ? [putSlot('note', name)] : []),
   ],
   [putSlot(name, name)],
 ];
@@ -50,10 +50,13 @@ test.for(Array.from({ length: 60 }, (_, i) => i + 1))(
     const answers: (() => Promise<void>)[] = [];
     const frames: typeof answers = [];
     const winners: string[] = [];
+    // Two calls that set the note are never in flight together, so the others leave it alone.
+    const withoutNote = new Set<string>();
+    let isNoteInFlight = false;
     const commit = (id: string, name: string, time: number) =>
       frames.push(async () => {
         const isCatchUp = random(3) === 0;
-        for (const [i, changes] of changesOf(name, time).entries())
+        for (const [i, changes] of changesOf(name, time, !withoutNote.has(name)).entries())
           await (isCatchUp ? gateway.netChange(i + 1, ...changes) : gateway.entryOf(id, i + 1, time, ...changes));
         await gateway.endFrame(time);
       });
@@ -66,16 +69,22 @@ test.for(Array.from({ length: 60 }, (_, i) => i + 1))(
       if (step < 2) await [answers, frames][step]!.shift()?.();
       else if (step === 2) commit(SOME_ID, name, time);
       else if (answers.length < 3) {
-        const [id, wins] = [await book(name), random(4) > 0];
+        const setsNote = !isNoteInFlight;
+        if (!setsNote) withoutNote.add(name);
+        isNoteInFlight = true;
+        const [id, wins] = [await book(name, 10_000, setsNote), random(4) > 0];
         if (wins) {
           winners.push(name);
           commit(id, name, time);
         }
-        answers.push(() => (wins ? gateway.commit(id, time) : gateway.deny(id, 'note', 1, FENCED)));
+        answers.push(() => {
+          if (setsNote) isNoteInFlight = false;
+          return wins ? gateway.commit(id, time) : gateway.deny(id, 'note', 1, FENCED);
+        });
       }
 
       for (const { count, queued, note, loaded } of views.slice(checked)) {
-        expect([count, [...queued].sort(), note]).toEqual([loaded.length, loaded, queued.at(-1)]);
+        expect([count, [...queued].sort(), note]).toEqual([loaded.length, loaded, queued.filter((each) => !withoutNote.has(each)).at(-1)]);
         expect(loaded).toEqual(expect.arrayContaining(shown));
       }
     }

@@ -11,6 +11,8 @@ import type { Glimpses } from './glimpses.js';
 /** One run's work on a share that is not open. What ends the run is recorded as well as thrown, since a body may swallow the error. */
 export class RemoteWriter extends ShareWriter {
   need: Need | undefined;
+  /** Whether that is the first entry of a collection, which tells its types. */
+  needsSample = false;
   /** Where it would have read something that has been overwritten since its snapshot. */
   lostOn: Key | undefined;
 
@@ -58,7 +60,13 @@ export class RemoteWriter extends ShareWriter {
   }
 
   override loadSampleOf(prefix: Key): void {
-    if (this.fetched.copy.lacksSampleOf(prefix)) this.load(allOf(prefix));
+    if (!this.fetched.copy.lacksSampleOf(prefix)) return;
+    const hadNeed = this.need !== undefined;
+    try {
+      this.load(allOf(prefix));
+    } finally {
+      this.needsSample ||= !hadNeed && this.need !== undefined;
+    }
   }
 
   override dependOn(span: Span): void {

@@ -12,7 +12,7 @@ import type { KeptPlaces } from './kept-places.js';
 import type { Lines } from './lines.js';
 import type { LossRates } from './loss-rates.js';
 import type { Reruns } from './reruns.js';
-import type { SendingOrder } from './sending-order.js';
+import type { WriteOrder } from './write-order.js';
 
 /** What a call may use of all that a connection's calls share. `Calls` keeps it, and describes each part. */
 export interface CallContext {
@@ -26,7 +26,7 @@ export interface CallContext {
   readonly lines: Lines;
   readonly places: KeptPlaces;
   readonly reruns: Reruns;
-  readonly sendingOrder: SendingOrder;
+  readonly order: WriteOrder;
   readonly lossRates: LossRates;
   readonly movedTo: Map<number, number>;
   readonly commitLimit: number;

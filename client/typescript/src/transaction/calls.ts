@@ -22,7 +22,7 @@ import { Lines } from './lines.js';
 import { LossRates } from './loss-rates.js';
 import { RecentOutages } from './recent-outages.js';
 import { Reruns } from './reruns.js';
-import { SendingOrder } from './sending-order.js';
+import { WriteOrder } from './write-order.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
@@ -39,7 +39,7 @@ export class Calls implements CallContext {
   readonly lines = new Lines(this.admission.overall, this.#outages);
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
-  readonly sendingOrder = new SendingOrder();
+  readonly order = new WriteOrder(this.lines);
   readonly fetcher: Fetcher;
   readonly lossRates = new LossRates();
   /** By share, the group to which a gateway has last said that it has moved. */

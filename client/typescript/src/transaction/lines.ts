@@ -86,13 +86,18 @@ export class Lines {
     };
   }
 
+  /** Judges a line that is kept elsewhere by the same rule. */
+  retryAfterMsBehindHolder(line: ReadonlyMap<Member, unknown>, member: Member, deadlineMs: number): number | undefined {
+    return this.#retryAfterMsIfRefused(0, line, KEPT_BEHIND_HOLDER, member, deadlineMs);
+  }
+
   awaitingTurnsIn(share: number): number {
     return this.#awaitingTurns.get(share)?.size ?? 0;
   }
 
   #retryAfterMsIfRefused(
     share: number,
-    line: Map<Member, unknown>,
+    line: ReadonlyMap<Member, unknown>,
     keptIfSlow: number,
     member: Member,
     deadlineMs: number,

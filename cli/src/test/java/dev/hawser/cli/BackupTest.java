@@ -768,7 +768,7 @@ class BackupTest {
                     .iterator();
             Hawser overtaken = spying(cluster.connect(), call -> {
                 if (call.equals("admin")) {
-                    application.delete(calls.next().name());
+                    String doomed = calls.next().name(); application.delete(doomed, application.locate(doomed).id());
                 }
             });
 
@@ -851,7 +851,7 @@ class BackupTest {
                         })
                         .join();
                 assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-                application.delete(box + (i - 1));
+                application.delete(box + (i - 1), application.locate(box + (i - 1)).id());
                 here = to;
             }
         };

@@ -389,8 +389,9 @@ class ContentionTest extends ClientStory {
 
     @Test
     void onlyOneOfAProcessQueuesAtTheLeaderAndTheNextStartsWithoutARank() {
-        client.runAsync(tx -> write(tx, "yard", "slot", "1"));
-        client.runAsync(tx -> write(tx, "yard", "slot", "2"));
+        // Blind writes go together only between the first and the last of a backlog.
+        List.of("0", "1", "2", "3").forEach(text -> client.runAsync(tx -> write(tx, "yard", "slot", text)));
+        commit(submitted(), 101);
         List<ToGateway.Submit> blind = gateway.takeAll(ToGateway.Submit.class);
         assertThat(blind).hasSize(2);
         blind.forEach(submit -> deny(submit.attempt(), Denial.Reason.BLOCKED, 7));

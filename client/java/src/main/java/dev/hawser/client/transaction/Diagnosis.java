@@ -241,7 +241,7 @@ final class Diagnosis {
         long allowedMicros = call.timing.allowedMicros;
         // A line that is as long as the deadline stops growing only by such endings. A tiny deadline passes in any
         // line.
-        if ((stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN)
+        if ((stage == Stage.IN_ORDER || stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN)
                 && allowedMicros > calls.tuning.slowQueueMicros()) {
             calls.admission.overall().onRefused(1);
         }
@@ -258,6 +258,8 @@ final class Diagnosis {
             return refused(
                     RefusalReason.UNAVAILABLE,
                     "It was still fetching from a share that is not open. Its group may be down, or a commit in doubt. Or the body reads too much, or other keys in each run.");
+        } else if (stage == Stage.IN_ORDER && obstacle == null) {
+            return refused(RefusalReason.UNAVAILABLE, "It waited for earlier calls of this connection that write the same entry.");
         } else if (stage == Stage.AWAITING_TOKEN) {
             return refused(
                     RefusalReason.STALE_VIEW,

@@ -42,6 +42,10 @@ final class Draft implements RawTransaction {
         LOST
     }
 
+    record Entry(String share, Key key) {}
+
+    private @Nullable Entry awaitedEntry;
+
     private final TransactionId id;
     private final int run;
     private final View snapshot;
@@ -198,6 +202,12 @@ final class Draft implements RawTransaction {
         return remotes.suspend(snapshot);
     }
 
+    /** Returns the entry for whose fetch the run has ended, or null if it has asked for a range. */
+    @Nullable
+    Entry awaitedEntry() {
+        return awaitedEntry;
+    }
+
     RunScope scope() {
         return scope;
     }
@@ -332,6 +342,9 @@ final class Draft implements RawTransaction {
         @Override
         public void fetch(Selection selection) {
             if (stop != null || remotes.extracts().fetch(share, selection) == Extracts.Result.AWAITED) {
+                if (stop == null && selection.limit() == 1) {
+                    awaitedEntry = new Entry(share.name(), selection.range().from());
+                }
                 throw stop(Stop.AWAITS_FETCH);
             }
             KeyRange stale = remotes.extracts().staleRangeIn(share);

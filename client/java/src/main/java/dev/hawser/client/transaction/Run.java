@@ -19,7 +19,7 @@ sealed interface Run {
     record Stopped(Draft draft) implements Run {}
 
     /** It needs objects of a share that is not open, and those have been asked for. */
-    record AwaitsFetch(CompletableFuture<Void> answered) implements Run {}
+    record AwaitsFetch(CompletableFuture<Void> answered, Draft.@Nullable Entry entry) implements Run {}
 
     /** It needs a share that is unavailable. */
     record Lacks(String share) implements Run {}

@@ -14,6 +14,8 @@ enum Stage {
     RUNNING,
     /** The answer to its attempt. */
     SENT,
+    /** Earlier calls that write the same entries, or may: see {@link WriteOrder}. */
+    IN_ORDER,
     /** Other calls of this process that use the same keys. */
     IN_LINE,
     AWAITING_TURN,

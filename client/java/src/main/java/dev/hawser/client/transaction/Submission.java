@@ -66,6 +66,9 @@ final class Submission {
     /** Whether the {@link #lineHashes} stand for all that it uses, as it has no range, guard or change to an order. */
     boolean usesOnlySingleKeys = true;
 
+    /** It is empty unless they were asked for. */
+    final WriteMarks marks;
+
     private final boolean touchesNothing;
 
     /** The conditions that its guards stand for. Any other guard means just what the leader checks. */
@@ -86,7 +89,9 @@ final class Submission {
             TxId id,
             int number,
             long rank,
-            Acknowledgement acknowledgement) {
+            Acknowledgement acknowledgement,
+            boolean isOrdered) {
+        marks = isOrdered ? new WriteMarks() : WriteMarks.NONE;
         List<Draft.Touch> touches = new ArrayList<>(draft.touches());
         touches.sort(BY_SHARE);
         results = draft.scope().results();
@@ -103,6 +108,9 @@ final class Submission {
                 parts.add(part);
                 shares.add(touch.share);
                 noteKeys(touch, part);
+                if (isOrdered) {
+                    marks.add(touch, part);
+                }
             }
         }
         attempt = new Attempt(id, number, rank, draft.snapshotTime(), acknowledgement, parts, 0);

@@ -47,7 +47,7 @@ final class Timing {
         return switch (ended) {
             case RUNNING -> runsEnded > 1 ? TransactionStage.RERUNNING : TransactionStage.RUNNING;
             case QUEUED -> TransactionStage.QUEUED;
-            case IN_LINE -> TransactionStage.IN_LINE;
+            case IN_ORDER, IN_LINE -> TransactionStage.IN_LINE;
             case AWAITING_TURN, HELD_BACK -> TransactionStage.AWAITING_TURN;
             case SENT -> next == Stage.COMMITTED ? TransactionStage.SENT : TransactionStage.SENT_IN_VAIN;
             case COMMITTED -> TransactionStage.AWAITING_VIEW;

@@ -34,7 +34,7 @@ final class WaitCheck {
         }
         try {
             TxId id = calls.ids.mint();
-            var reads = new Submission(run, true, false, false, "", id, 1, 0, Acknowledgement.NONE);
+            var reads = new Submission(run, true, false, false, "", id, 1, 0, Acknowledgement.NONE, false);
             if (reads.touchesNothing()) {
                 confirmed = true;
             } else if (!calls.isTooLargeNow(reads)) {

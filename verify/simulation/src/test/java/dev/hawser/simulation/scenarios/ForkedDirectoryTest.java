@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -252,7 +253,7 @@ class ForkedDirectoryTest {
             }
             return to.kind() != Mailbox.Kind.RAFT || !lagging.contains(to.server());
         });
-        var unused = deleter.hawser().deleteAsync("yard", story.idOf("yard"));
+        var unused = deleter.hawser().deleteAsync("yard", Objects.requireNonNull(cluster.gateways().get(0).catalog().share("yard")).id());
         cluster.timeline().runFor(Micros.ofMillis(100));
         deleter.hawser().close();
         other.cutPower();

@@ -110,7 +110,7 @@ class LateWitnessTest {
 
         assertThat(cluster.status().problems()).isEmpty();
         put("later");
-        assertThat(keys()).containsExactlyInAnyOrder("kept", "later");
+        assertThat(keys()).containsExactlyInAnyOrder("early", "kept", "later");
     }
 
     /** The delays lead through the period in which a witness saves, and that in which a leader announces. */

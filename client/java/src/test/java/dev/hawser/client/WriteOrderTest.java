@@ -1,0 +1,72 @@
+package dev.hawser.client;
+
+import dev.hawser.TransactionOptions;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.wire.ToGateway;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which of a connection's overlapping writes are sent when. Each call's label is what it writes. */
+class WriteOrderTest extends ClientStory {
+    private final List<Attempt> inFlight = new ArrayList<>();
+    private long time = 100;
+
+    @Test
+    void aBacklogGoesInOneWaveAndTheLastAfterIt() {
+        List.of("a", "b", "c", "d").forEach(text -> start("slot", text));
+        start("other", "x");
+
+        assertThat(sent()).containsExactly("a", "x");
+        commitAll();
+        assertThat(sent()).containsExactly("b", "c");
+        commitAll();
+        assertThat(sent()).containsExactly("d");
+    }
+
+    @Test
+    void aCallWhoseBodyEndsFirstDoesNotOvertake() {
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        start("slot", "first");
+        start("slot", "second");
+        executor = loop;
+
+        bodies.get(1).run();
+        assertThat(sent()).isEmpty();
+        bodies.get(0).run();
+        assertThat(sent()).containsExactly("first");
+        commitAll();
+        assertThat(sent()).containsExactly("second");
+    }
+
+    @Test
+    void aBodyThatDoesNotEndHoldsOthersUpOnlyBriefly() {
+        executor = never -> {};
+        start("slot", "stuck");
+        executor = loop;
+        start("other", "x");
+
+        loop.passMillis(400);
+
+        assertThat(sent()).containsExactly("x");
+    }
+
+    private void start(String key, String text) {
+        var unused = client.runAsync(TransactionOptions.labelled(text), tx -> write(tx, "yard", key, text));
+    }
+
+    private List<String> sent() {
+        loop.settle();
+        List<ToGateway.Submit> all = gateway.takeAll(ToGateway.Submit.class);
+        all.forEach(submit -> inFlight.add(submit.attempt()));
+        return all.stream().map(ToGateway.Submit::label).toList();
+    }
+
+    private void commitAll() {
+        inFlight.forEach(attempt -> commit(attempt, ++time));
+        inFlight.clear();
+    }
+}

@@ -1,0 +1,101 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.SharedMap;
+import dev.hawser.Transaction;
+import dev.hawser.Update;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Overlapping writes of one entry from one connection end as the last, and a burst of them is not slowed to one for each round trip. */
+class TypedTextTest {
+    record Note(String text, long edits) {}
+
+    enum Way {
+        PUT,
+        SET,
+        SET_AND_ADD,
+        READ_AND_PUT;
+
+        void write(Transaction tx, SharedMap<String, Note> notes, String text) {
+            switch (this) {
+                case PUT -> notes.put(tx, "a", new Note(text, 0));
+                case SET -> notes.update(tx, "a", Update.set("text", text));
+                case SET_AND_ADD -> notes.update(tx, "a", Update.set("text", text).andAdd("edits", 1));
+                case READ_AND_PUT ->
+                    notes.put(tx, "a", new Note(text, Objects.requireNonNull(notes.get(tx, "a")).edits + 1));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PUT, true", "SET, true", "SET_AND_ADD, true", "READ_AND_PUT, true",
+        "PUT, false", "SET, false", "SET_AND_ADD, false", "READ_AND_PUT, false"
+    })
+    void textThatIsTypedThroughAFailoverEndsWithItsLastLetter(Way way, boolean isOpen) {
+        for (int seed = 1; seed <= 6; seed++) {
+            var story = new Scenario(Shape.plain(3, 3, 1), seed);
+            SimulatedClient office = withNote(story);
+            SimulatedClient page = isOpen ? story.connect("share0") : story.connect("share1");
+            SharedMap<String, Note> notes =
+                    (isOpen ? page.share("share0") : story.await(page.findRemote("share0"))).map("notes", Note.class);
+            List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
+            for (int letters = 1; letters <= 20; letters++) {
+                if (letters == 10 && seed % 2 == 0) {
+                    story.leaderOf("share0").kill();
+                } else if (letters == 10) {
+                    story.leaderOf("share0").process().pause(Micros.ofSeconds(3));
+                }
+                String text = "x".repeat(letters);
+                calls.add(page.hawser().runAsync(tx -> way.write(tx, notes, text)));
+                story.passMillis(10L * seed);
+            }
+
+            assertThat(calls).allMatch(call -> story.await(call) instanceof Outcome.Committed);
+            assertThat(textIn(story, office)).as("seed %d", seed).hasSize(20);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PUT", "SET", "SET_AND_ADD"})
+    void threeThousandWritesOfOneEntryOnAFarLinkCommitWithinTwoSeconds(Way way) {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient page = withNote(story);
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(25));
+        story.passMillis(2_000);
+        SharedMap<String, Note> notes = page.share("share0").map("notes", Note.class);
+
+        var calls = IntStream.rangeClosed(1, 3_000)
+                .mapToObj(number -> page.hawser().runAsync(tx -> way.write(tx, notes, "" + number)))
+                .toList();
+        story.passMillis(2_000);
+
+        assertThat(calls.stream().filter(call -> call.getNow(null) instanceof Outcome.Committed).count()).isEqualTo(3_000);
+        assertThat(textIn(story, page)).isEqualTo("3000");
+    }
+
+    private static SimulatedClient withNote(Scenario story) {
+        SimulatedClient client = story.connect("share0");
+        story.await(client.hawser()
+                .runAsync(tx -> client.share("share0").map("notes", Note.class).put(tx, "a", new Note("", 0))));
+        return client;
+    }
+
+    private static String textIn(Scenario story, SimulatedClient client) {
+        story.passMillis(2_000);
+        Note note = client.share("share0").map("notes", Note.class).get(client.hawser().snapshot(), "a");
+        return Objects.requireNonNull(note).text;
+    }
+}
