@@ -198,7 +198,9 @@ export class Hawser extends Handle {
    */
   async delete(name: string, id: number): Promise<boolean> {
     if (!Number.isInteger(id))
-      throw new TypeError('Pass the id too, so that a repeat spares a later share: delete(name, (await hawser.locate(name)).id).');
+      throw new TypeError(
+        'Pass the id too, so that a repeat spares a later share: delete(name, (await hawser.locate(name)).id).',
+      );
     requireSendable([name]);
     const { requests } = this.#engine;
     // The request names the share's id, since it may be repeated after another share has taken the name.

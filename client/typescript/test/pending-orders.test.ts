@@ -84,7 +84,11 @@ test.for(Array.from({ length: 60 }, (_, i) => i + 1))(
       }
 
       for (const { count, queued, note, loaded } of views.slice(checked)) {
-        expect([count, [...queued].sort(), note]).toEqual([loaded.length, loaded, queued.filter((each) => !withoutNote.has(each)).at(-1)]);
+        expect([count, [...queued].sort(), note]).toEqual([
+          loaded.length,
+          loaded,
+          queued.filter((each) => !withoutNote.has(each)).at(-1),
+        ]);
         expect(loaded).toEqual(expect.arrayContaining(shown));
       }
     }

@@ -174,7 +174,9 @@ test('half a surrogate pair is refused in values and in names, and harms nothing
   for (const value of [half, { note: half }, { [half]: 1 }, [new Set([half])]])
     await expect(hawser.transact((tx) => share.map('notes').put(tx, 'a', value))).rejects.toThrow(complaint);
   expect(() => share.map(half)).toThrow(complaint);
-  for (const request of [hawser.create, (name: string) => hawser.delete(name, 1), hawser.locate, hawser.list] as ((name: string) => unknown)[])
+  for (const request of [hawser.create, (name: string) => hawser.delete(name, 1), hawser.locate, hawser.list] as ((
+    name: string,
+  ) => unknown)[])
     await expect(request.call(hawser, half)).rejects.toThrow(complaint);
 
   const whole = (tx: Transaction) => share.map('notes').put(tx, 'a', 'ship 🚢');

@@ -82,18 +82,23 @@ test.each(Object.keys(WAYS).flatMap((way) => [`${way} open`, `${way} remote`]))(
   },
 );
 
-test.each(['put', 'set', 'setAndAdd'])('a burst of writes by %s takes few round trips, and ends as the last', async (way) => {
-  const page = await cluster.connect();
-  const notes = notesIn(await page.create(`order/burst-${way}`));
-  await page.transact((tx) => notes.put(tx, 'a', { text: '', edits: 0 }));
-  let [sent, mostInFlight] = [0, 0];
-  const observed = async (number: number) => {
-    await page.transact((tx) => void WAYS[way]!(tx, notes, `${number}`), { onDurable: () => (mostInFlight = Math.max(mostInFlight, ++sent)) });
-    sent = 0;
-  };
+test.each(['put', 'set', 'setAndAdd'])(
+  'a burst of writes by %s takes few round trips, and ends as the last',
+  async (way) => {
+    const page = await cluster.connect();
+    const notes = notesIn(await page.create(`order/burst-${way}`));
+    await page.transact((tx) => notes.put(tx, 'a', { text: '', edits: 0 }));
+    let [sent, mostInFlight] = [0, 0];
+    const observed = async (number: number) => {
+      await page.transact((tx) => void WAYS[way]!(tx, notes, `${number}`), {
+        onDurable: () => (mostInFlight = Math.max(mostInFlight, ++sent)),
+      });
+      sent = 0;
+    };
 
-  await Promise.all(Array.from({ length: 3_000 }, (_, index) => observed(index + 1)));
+    await Promise.all(Array.from({ length: 3_000 }, (_, index) => observed(index + 1)));
 
-  expect(notes.require(page.snapshot(), 'a').text).toBe('3000');
-  expect(mostInFlight).toBeGreaterThan(10);
-});
+    expect(notes.require(page.snapshot(), 'a').text).toBe('3000');
+    expect(mostInFlight).toBeGreaterThan(10);
+  },
+);

@@ -139,7 +139,11 @@ export class WriteOrder {
     const isLate = place.number < line.highestNumber;
     line.highestNumber = Math.max(line.highestNumber, place.number);
     if (!isLate) return this.#enqueue(line, place, mode);
-    if (mode === 'commutes' && line.waveMode === mode && [...line.waiting.keys()].every(({ number }) => number > place.number))
+    if (
+      mode === 'commutes' &&
+      line.waveMode === mode &&
+      [...line.waiting.keys()].every(({ number }) => number > place.number)
+    )
       return void line.wave.set(place, mode);
     // An earlier call has turned out to write the entry too. The later ones wait for it, unless they have been sent.
     const later = [...line.wave].filter(([other]) => other.number > place.number);

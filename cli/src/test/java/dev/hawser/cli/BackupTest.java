@@ -768,7 +768,8 @@ class BackupTest {
                     .iterator();
             Hawser overtaken = spying(cluster.connect(), call -> {
                 if (call.equals("admin")) {
-                    String doomed = calls.next().name(); application.delete(doomed, application.locate(doomed).id());
+                    String doomed = calls.next().name();
+                    application.delete(doomed, application.locate(doomed).id());
                 }
             });
 
@@ -791,7 +792,8 @@ class BackupTest {
                         calls.getLast().join();
                         calls.add(CompletableFuture.runAsync(() -> {
                             application.create("call");
-                            application.delete("call", application.locate("call").id());
+                            application.delete(
+                                    "call", application.locate("call").id());
                         }));
                     }
                     calls.getLast()
@@ -851,7 +853,8 @@ class BackupTest {
                         })
                         .join();
                 assertThat(outcome).isInstanceOf(Outcome.Committed.class);
-                application.delete(box + (i - 1), application.locate(box + (i - 1)).id());
+                application.delete(
+                        box + (i - 1), application.locate(box + (i - 1)).id());
                 here = to;
             }
         };

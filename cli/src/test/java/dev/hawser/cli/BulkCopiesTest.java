@@ -318,9 +318,13 @@ class BulkCopiesTest {
             hawser("backup", "-c", first.addresses(), backup).succeeded();
             restoreAndReopen(first.addresses(), backup, "--shares", "yard", "--as", "copy");
             hawser("restore", "-c", successor.addresses(), backup).succeeded();
-            successor.connect().delete("goes", successor.connect().locate("goes").id());
+            successor
+                    .connect()
+                    .delete("goes", successor.connect().locate("goes").id());
             successor.connect().create("goes");
-            successor.connect().delete("gone", successor.connect().locate("gone").id());
+            successor
+                    .connect()
+                    .delete("gone", successor.connect().locate("gone").id());
 
             restoreAndReopen(
                     successor.addresses(), backup, "--shares", "yard", "--as", "copy", "--references", "inherited");

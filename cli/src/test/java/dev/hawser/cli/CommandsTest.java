@@ -111,18 +111,33 @@ class CommandsTest {
                     .doesNotContain("yard");
             int formerId = hawser.locate("call/7").id();
             assertThat(run("delete", "-c", addresses, "call/7").err()).contains("--id " + formerId);
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId).out()).isEqualTo("Deleted 'call/7'.\n");
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId)
+                            .out())
+                    .isEqualTo("Deleted 'call/7'.\n");
 
             hawser.create(List.of("call/7", "call/8"));
-            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId).status()).isEqualTo(1);
-            String ids = hawser.locate("call/7").id() + "," + hawser.locate("call/8").id();
+            assertThat(run("delete", "-c", addresses, "call/7", "--id", formerId)
+                            .status())
+                    .isEqualTo(1);
+            String ids =
+                    hawser.locate("call/7").id() + "," + hawser.locate("call/8").id();
             assertThat(run("delete", "-c", addresses, "call/7", "call/8").err()).contains("--id " + ids);
-            assertThat(run("delete", "-c", addresses, "call/7", "call/8", "--id", ids).status()).isZero();
+            assertThat(run("delete", "-c", addresses, "call/7", "call/8", "--id", ids)
+                            .status())
+                    .isZero();
             assertThat(hawser.list("call/")).isEmpty();
 
             hawser.create("@call");
             hawser.create("@@call");
-            assertThat(run("delete", "-c", addresses, "@@call", "--id", hawser.locate("@@call").id()).out()).isEqualTo("Deleted '@@call'.\n");
+            assertThat(run(
+                                    "delete",
+                                    "-c",
+                                    addresses,
+                                    "@@call",
+                                    "--id",
+                                    hawser.locate("@@call").id())
+                            .out())
+                    .isEqualTo("Deleted '@@call'.\n");
             assertThat(hawser.list("@")).containsExactly("@call");
         }
         assertThat(fetch(files, "/health")).isEqualTo("healthy\n");

@@ -181,7 +181,9 @@ class ContinuousBackupTest {
             Hawser hawser = cluster.connect();
             stow(hawser, "yard/1", "call/1");
             stow(hawser, "yard/2", "call/2");
-            following(cluster, () -> hawser.delete("call/1", hawser.locate("call/1").id()));
+            following(
+                    cluster,
+                    () -> hawser.delete("call/1", hawser.locate("call/1").id()));
         }
         try (var other = TestCluster.start(1)) {
             other.connect().create("call/1");
@@ -291,7 +293,8 @@ class ContinuousBackupTest {
             cluster.startServer(1);
             long baseTime = BackupFile.verify(folder.resolve("00000001.backup")).time();
             await(() -> put(cluster, "instead") > baseTime);
-            String refusal = hawser("backup", "--follow", "-c", cluster.addresses(), folder).failed();
+            String refusal = hawser("backup", "--follow", "-c", cluster.addresses(), folder)
+                    .failed();
             assertThat(refusal).as("the rollback has lost the consumer too").contains("hawser consumers --create ");
             cluster.connect().createFeed(refusal.replaceAll("(?s).*--create (\\S+).*", "$1"), "*", Feed.Start.NOW);
             following(cluster, () -> await(() -> Files.exists(folder.resolve("00000002.log"))));

@@ -1,13 +1,12 @@
 package dev.hawser.cli.data;
 
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 import dev.hawser.Hawser;
-import dev.hawser.NoSuchShareException;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,7 +19,10 @@ import picocli.CommandLine.Parameters;
         description =
                 "It takes the admin right on each. Processes that have one open are told, and its name can be used again.",
         exitCodeListHeading = "%nExit status:%n",
-        exitCodeList = {"0:all were deleted", "1:--id was missing, there was no such share, or the cluster could not delete one"})
+        exitCodeList = {
+            "0:all were deleted",
+            "1:--id was missing, there was no such share, or the cluster could not delete one"
+        })
 public final class DeleteCommand extends PrintingCommand {
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
@@ -40,19 +42,25 @@ public final class DeleteCommand extends PrintingCommand {
     public Integer call() {
         List<String> shares = Objects.requireNonNull(names);
         if (!ids.isEmpty() && ids.size() != shares.size()) {
-            throw new IllegalArgumentException("Give --id one id for each share, in their order and separated by commas.");
+            throw new IllegalArgumentException(
+                    "Give --id one id for each share, in their order and separated by commas.");
         }
         int status = 0;
         try (Hawser hawser = cluster.connect()) {
             if (ids.isEmpty()) {
-                throw new IllegalArgumentException("Nothing was deleted. To delete for good what has these names now, add: --id "
-                        + shares.stream().map(name -> String.valueOf(hawser.locate(name).id())).collect(Collectors.joining(",")));
+                throw new IllegalArgumentException(
+                        "Nothing was deleted. To delete for good what has these names now, add: --id "
+                                + shares.stream()
+                                        .map(name -> String.valueOf(
+                                                hawser.locate(name).id()))
+                                        .collect(Collectors.joining(",")));
             }
             for (int i = 0; i < shares.size(); i++) {
                 if (hawser.delete(shares.get(i), ids.get(i))) {
                     out().println("Deleted '" + shares.get(i) + "'.");
                 } else {
-                    err().println("hawser: There is no share '%s' with the id %d.".formatted(shares.get(i), ids.get(i)));
+                    err().println("hawser: There is no share '%s' with the id %d."
+                            .formatted(shares.get(i), ids.get(i)));
                     status = 1;
                 }
             }

@@ -33,10 +33,8 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,7 +57,6 @@ final class Questions {
     private final Openings openings;
     private final Views views;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
-
 
     Questions(
             ClientSettings settings,

@@ -1,8 +1,8 @@
 package dev.hawser.client;
 
-import dev.hawser.TransactionOptions;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package dev.hawser.testkit;
 
-import dev.hawser.HistoryQuery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.hawser.FeedCommit;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.HawserBuilder;
+import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.Resolution;
@@ -92,20 +92,30 @@ class AccessControlTest {
         ADMIN.run(tx -> former.add(tx, 1));
         ADMIN.delete("reused/7", ADMIN.locate("reused/7").id());
         SharedCounter boxes = ADMIN.create("reused/7").counter("boxes");
-        try (Hawser agent = CLUSTER.builder().token(() -> SECURITY.token("agent", HOUR, "write:reused/7")).connect()) {
+        try (Hawser agent = CLUSTER.builder()
+                .token(() -> SECURITY.token("agent", HOUR, "write:reused/7"))
+                .connect()) {
             Feed fromNow = agent.createFeed("agent", "reused/7", Feed.Start.NOW);
             ADMIN.run(tx -> boxes.add(tx, 2));
 
             assertThatThrownBy(() -> agent.history(HistoryQuery.of("reused/7")).toList())
                     .isInstanceOf(AccessDeniedException.class)
                     .hasMessageContaining("an earlier share named 'reused/7'");
-            assertThat(Stream.generate(fromNow::next).flatMap(batch -> batch.commits().stream()).findFirst())
-                    .hasValueSatisfying(commit -> assertThat(commit.changes().get(0).after(Long.class)).isEqualTo(2));
+            assertThat(Stream.generate(fromNow::next)
+                            .flatMap(batch -> batch.commits().stream())
+                            .findFirst())
+                    .hasValueSatisfying(
+                            commit -> assertThat(commit.changes().get(0).after(Long.class))
+                                    .isEqualTo(2));
             agent.removeConsumer("agent");
         }
         for (String grant : List.of("admin:reused/7", "read:reused/*")) {
-            try (Hawser auditor = CLUSTER.builder().token(() -> SECURITY.token("auditor", HOUR, grant)).connect()) {
-                assertThat(auditor.history(HistoryQuery.of("reused/7"))).as(grant).hasSize(3);
+            try (Hawser auditor = CLUSTER.builder()
+                    .token(() -> SECURITY.token("auditor", HOUR, grant))
+                    .connect()) {
+                assertThat(auditor.history(HistoryQuery.of("reused/7")))
+                        .as(grant)
+                        .hasSize(3);
             }
         }
     }

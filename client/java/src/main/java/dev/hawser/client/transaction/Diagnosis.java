@@ -259,7 +259,9 @@ final class Diagnosis {
                     RefusalReason.UNAVAILABLE,
                     "It was still fetching from a share that is not open. Its group may be down, or a commit in doubt. Or the body reads too much, or other keys in each run.");
         } else if (stage == Stage.IN_ORDER && obstacle == null) {
-            return refused(RefusalReason.UNAVAILABLE, "It waited for earlier calls of this connection that write the same entry.");
+            return refused(
+                    RefusalReason.UNAVAILABLE,
+                    "It waited for earlier calls of this connection that write the same entry.");
         } else if (stage == Stage.AWAITING_TOKEN) {
             return refused(
                     RefusalReason.STALE_VIEW,

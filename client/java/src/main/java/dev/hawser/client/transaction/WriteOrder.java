@@ -136,7 +136,8 @@ final class WriteOrder {
      * only at those that it has written each time. Else such calls would queue for each other's slots, and hardly any would commit.
      */
     void onWholeRun(Place place, WriteMarks marks) {
-        place.picksOtherEntries |= !marks.byHash().keySet().containsAll(place.written.byHash().keySet());
+        place.picksOtherEntries |=
+                !marks.byHash().keySet().containsAll(place.written.byHash().keySet());
         place.written = place.picksOtherEntries ? marks.alsoIn(place.written) : marks;
         declare(place, place.written);
     }

@@ -176,8 +176,8 @@ public final class FileDisk implements Disk, Closeable {
         Boolean keeps = keepsBirths;
         if (keeps == null) {
             synchronized (this) {
- keeps = keepsBirths(folder);
-}
+                keeps = keepsBirths(folder);
+            }
             keepsBirths = keeps;
         }
         return keeps;

@@ -67,7 +67,10 @@ public final class Probes {
             right("opening without a right", DENIED, () -> hawser.open(endpoint.shareName(1)));
             right("creating without a right", DENIED, () -> hawser.create(scratch + "2"));
             right("listing", List.of(readOnly, scratch).toString(), () -> hawser.list(""));
-            right("deleting with the right to write", DENIED, () -> hawser.delete(scratch, hawser.locate(scratch).id()));
+            right(
+                    "deleting with the right to write",
+                    DENIED,
+                    () -> hawser.delete(scratch, hawser.locate(scratch).id()));
             right("an operator's command", DENIED, () -> hawser.admin("status", "{}"));
             right("resolving another's id", DENIED, () -> hawser.resolve(other.newTransactionId()));
         }

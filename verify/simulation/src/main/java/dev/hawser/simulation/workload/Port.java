@@ -1,9 +1,8 @@
 package dev.hawser.simulation.workload;
 
-import java.util.concurrent.CompletionException;
-import dev.hawser.NoSuchShareException;
 import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.Outcome;
 import dev.hawser.Ref;
 import dev.hawser.Resolution;
@@ -25,14 +24,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -156,7 +152,6 @@ public final class Port {
         private final Map<String, Share> calls = new TreeMap<>();
 
         private final Set<String> creating = new TreeSet<>();
-
 
         /** The shares of whose deletion the watcher must be told. */
         private final Set<String> watched = new TreeSet<>();

@@ -309,7 +309,10 @@ class DeletedShareTest {
             List<Share> shares = story.await(planner.hawser().createAsync(names));
             story.await(planner.hawser()
                     .runAsync(tx -> shares.forEach(share -> boxesIn(share).put(tx, "box", "x".repeat(500)))));
-            names.stream().map(name -> operator.hawser().deleteAsync(name, story.idOf(name))).toList().forEach(story::await);
+            names.stream()
+                    .map(name -> operator.hawser().deleteAsync(name, story.idOf(name)))
+                    .toList()
+                    .forEach(story::await);
         }
         story.passMillis(2_000);
 

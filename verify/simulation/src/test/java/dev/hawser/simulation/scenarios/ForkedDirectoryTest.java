@@ -1,6 +1,5 @@
 package dev.hawser.simulation.scenarios;
 
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.ConnectionState;
@@ -29,6 +28,7 @@ import dev.hawser.simulation.world.Timeline;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -253,7 +253,12 @@ class ForkedDirectoryTest {
             }
             return to.kind() != Mailbox.Kind.RAFT || !lagging.contains(to.server());
         });
-        var unused = deleter.hawser().deleteAsync("yard", Objects.requireNonNull(cluster.gateways().get(0).catalog().share("yard")).id());
+        var unused = deleter.hawser()
+                .deleteAsync(
+                        "yard",
+                        Objects.requireNonNull(
+                                        cluster.gateways().get(0).catalog().share("yard"))
+                                .id());
         cluster.timeline().runFor(Micros.ofMillis(100));
         deleter.hawser().close();
         other.cutPower();

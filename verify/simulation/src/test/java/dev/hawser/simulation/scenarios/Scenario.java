@@ -1,13 +1,12 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.server.directory.ShareEntry;
-import java.util.stream.Stream;
 import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.acts.Recovery;
@@ -32,6 +31,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A healthy cluster with the shipped timings and one share in each group, and the verbs that stories are told in. */
 final class Scenario {

@@ -32,7 +32,8 @@ class TypedTextTest {
             switch (this) {
                 case PUT -> notes.put(tx, "a", new Note(text, 0));
                 case SET -> notes.update(tx, "a", Update.set("text", text));
-                case SET_AND_ADD -> notes.update(tx, "a", Update.set("text", text).andAdd("edits", 1));
+                case SET_AND_ADD ->
+                    notes.update(tx, "a", Update.set("text", text).andAdd("edits", 1));
                 case READ_AND_PUT ->
                     notes.put(tx, "a", new Note(text, Objects.requireNonNull(notes.get(tx, "a")).edits + 1));
             }
@@ -82,7 +83,10 @@ class TypedTextTest {
                 .toList();
         story.passMillis(2_000);
 
-        assertThat(calls.stream().filter(call -> call.getNow(null) instanceof Outcome.Committed).count()).isEqualTo(3_000);
+        assertThat(calls.stream()
+                        .filter(call -> call.getNow(null) instanceof Outcome.Committed)
+                        .count())
+                .isEqualTo(3_000);
         assertThat(textIn(story, page)).isEqualTo("3000");
     }
 
@@ -95,7 +99,9 @@ class TypedTextTest {
 
     private static String textIn(Scenario story, SimulatedClient client) {
         story.passMillis(2_000);
-        Note note = client.share("share0").map("notes", Note.class).get(client.hawser().snapshot(), "a");
+        Note note = client.share("share0")
+                .map("notes", Note.class)
+                .get(client.hawser().snapshot(), "a");
         return Objects.requireNonNull(note).text;
     }
 }

@@ -139,7 +139,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
 
     /** To leave out an earlier share of a name would make a silent gap, so the whole page is refused. */
     private void giveIfAllowed(ToProcess reply) {
-        List<ListedShare> shares = reply instanceof ToProcess.FeedPage page ? page.page().shares() : List.of();
+        List<ListedShare> shares =
+                reply instanceof ToProcess.FeedPage page ? page.page().shares() : List.of();
         for (ListedShare share : shares) {
             ShareEntry present = exchange.catalog.share(share.name());
             if (present != null && present.id() > share.id() && !identity.mayReadEarlierShares(share.name())) {
