@@ -63,9 +63,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [After a recovery, `remove` does not wait for a sole former holder](a-remove-after-a-recovery-does-not-wait-for-a-sole-holder.md) | a tester | lost data | fixed |
+| [A repeated `delete(name)` destroys a later share of that name](a-repeated-delete-destroys-a-later-share.md) | a review of the documents' caveats | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
-| [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
+| [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | a limit |
 | [On full disks, a second open gets a new consumer before its start is settled](a-second-open-gets-a-consumer-before-its-start-is-settled.md) | a review | lost data | fixed |
 | [After a force, a share is deleted in the group that it has left, while the new one gives it to a creator](a-share-is-deleted-in-the-group-that-it-has-left.md) | none | lost data | fixed |
 | [`restore --shares` drops pairs of a map whose keys are dead references](a-share-restore-merges-dead-references.md) | none | lost data | fixed |
@@ -94,6 +95,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import misses a lease that is taken while it runs](an-import-misses-a-lease-that-is-taken-meanwhile.md) | none | lost data | fixed |
 | [An imported value that equals a leased one is deleted with the lease](an-import-of-the-same-value-is-deleted-with-the-lease.md) | none | lost data | fixed |
 | [`import --keep-existing` gets a value deleted whose key was leased at the export](an-import-that-keeps-existing-values-deletes-one.md) | none | lost data | fixed |
+| [Without times of birth, an old copy of a data folder passes](an-old-copy-passes-without-times-of-birth.md) | a review of the documents' caveats | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
@@ -322,6 +324,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restarted gateway serves a subject that was revoked while it was down](a-restarted-gateway-serves-a-revoked-token.md) | none | security | fixed |
 | [A restore forgets all revocations](a-restore-forgets-revocations.md) | K15 | security | fixed |
 | [A restore serves tokens that were revoked after the backup](a-restore-serves-tokens-revoked-after-the-backup.md) | issue 61 | security | fixed |
+| [The history shows a share's readers a deleted share of that name](a-shares-readers-see-an-earlier-share-of-its-name.md) | a review of the documents' caveats | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
 | [If the source of keys fails, a withdrawn key works for a day or more](a-withdrawn-key-works-for-a-day.md) | issue 61 | security | fixed |
@@ -633,7 +636,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [Two continuous backups with the same path share one consumer](two-backups-with-one-path-share-a-consumer.md) | two-backups-with-one-path-share-a-consumer | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
-| [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | open |
+| [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
