@@ -23,6 +23,8 @@ Our first plan moved the time of an order past any lift that the gateway knew of
 
 A server orders a held revocation with a ticket on the operators' subject. So its order lapses if a lift has been decided since its copy, and twenty servers that try at once record it once.
 
+A lost directory often ends in `hawser recover`, which moves every file of a folder aside. Our first version lost the held revocations there. A sealed folder now carries them, and the new cluster's first directory has them.
+
 The command fails while the directory is down, though every gateway may enforce the revocation. Success means "recorded, and in force everywhere", and the failure's text says what holds.
 
 ## Opaque subjects

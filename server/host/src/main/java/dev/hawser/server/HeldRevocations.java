@@ -30,8 +30,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Its file has a list of {@link HeldRevocation}s.
  */
-final class HeldRevocations {
+public final class HeldRevocations {
     private static final Logger LOG = LoggerFactory.getLogger(HeldRevocations.class);
+
+    private static final String FILE_NAME = "revocations";
 
     /** Every server sends all of them to every other, again and again. */
     private static final int MAX = 256;
@@ -60,13 +62,19 @@ final class HeldRevocations {
         this.control = control;
         this.courier = courier;
         this.diskLoop = diskLoop;
-        file = new CheckedFile(disk, "revocations");
+        file = new CheckedFile(disk, FILE_NAME);
+        saved = on(disk);
+        held = saved;
+    }
+
+    /** Returns those that a data folder has. It blocks. */
+    public static List<HeldRevocation> on(Disk disk) throws IOException {
+        var file = new CheckedFile(disk, FILE_NAME);
         ByteReader in = file.read();
         if (in == null && file.exists()) {
-            LOG.warn("The file {} is damaged. Repeat any 'hawser revoke' that has not succeeded", file.name());
+            LOG.warn("The file {} is damaged. Repeat any 'hawser revoke' that has not succeeded", FILE_NAME);
         }
-        saved = in == null ? List.of() : in.readList(HeldRevocation::read);
-        held = saved;
+        return in == null ? List.of() : in.readList(HeldRevocation::read);
     }
 
     /** Returns the recorded and the held ones together. Every session asks at each tick, from any thread. */
@@ -80,11 +88,7 @@ final class HeldRevocations {
         }
         Sum known = sum;
         if (known.recorded != recorded || known.held != present) {
-            Revocations all = recorded;
-            for (HeldRevocation each : present) {
-                all = each.isSpent(recorded) ? all : all.plus(each.revocation());
-            }
-            known = new Sum(recorded, present, all);
+            known = new Sum(recorded, present, recorded.plus(present));
             sum = known;
         }
         return known.inForce;

@@ -102,6 +102,14 @@ public final class OfflineDirectory implements SealedLog.Player {
         return ListedShare.of(id, name).name().matches(NAMELESS + id + "-*");
     }
 
+    /** Records the revocations that were given while the directory was lost. */
+    public void record(List<HeldRevocation> held) {
+        Revocations all = directory().revocations().plus(held);
+        if (!all.equals(directory().revocations())) {
+            state = Objects.requireNonNull(state).with(directory().with(all));
+        }
+    }
+
     /** Takes all shares that remain, by id. Every other id up to the highest counts as deleted. */
     public void keepOnly(List<ShareEntry> remaining, int highestId) {
         IdRanges gone = IdRanges.from(1, highestId)

@@ -55,9 +55,16 @@ public record Revocations(List<Revocation> all) {
         return next;
     }
 
-    /** Returns what refuses all that this does, and the added one's tokens too. It lifts nothing. */
-    public Revocations plus(Revocation added) {
-        return cover(added.kind(), added.value(), added.issuedThrough()) ? this : replacing(added, Long.MIN_VALUE);
+    /** Returns these recorded ones together with those that servers hold. It lifts nothing. */
+    public Revocations plus(List<HeldRevocation> held) {
+        Revocations sum = this;
+        for (HeldRevocation each : held) {
+            Revocation added = each.revocation();
+            if (!each.isSpent(this) && !sum.cover(added.kind(), added.value(), added.issuedThrough())) {
+                sum = sum.replacing(added, Long.MIN_VALUE);
+            }
+        }
+        return sum;
     }
 
     private Revocations replacing(Revocation added, long now) {

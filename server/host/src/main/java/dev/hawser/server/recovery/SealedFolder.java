@@ -1,5 +1,7 @@
 package dev.hawser.server.recovery;
 
+import dev.hawser.server.directory.HeldRevocation;
+import dev.hawser.server.HeldRevocations;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.offline.LogExport;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param history what its history's files have. Those stay in the folder
  * @param freeBytes the room on its disk. The file of an earlier release tells of no room, and of no history
  * @param limits how much history its server is set to keep
+ * @param revocations those that its server has enforced though the directory had not recorded them
  */
 public record SealedFolder(
         Archive archive,
@@ -34,7 +37,8 @@ public record SealedFolder(
         List<SealedLog> logs,
         List<HeldBlocks> history,
         long freeBytes,
-        HistorySettings limits) {
+        HistorySettings limits,
+ List<HeldRevocation> revocations) {
     private static final String KIND = "sealed data folder of Hawser, format 2";
     private static final String EARLIER_KIND = "sealed data folder of Hawser, format 1";
 
@@ -66,7 +70,8 @@ public record SealedFolder(
                 export.writeTo(writer),
                 HeldBlocks.on(disk),
                 disk.freeBytes(),
-                limits);
+                limits,
+ HeldRevocations.on(disk));
         writer.finish(folder.manifest());
         return folder;
     }
@@ -90,7 +95,8 @@ public record SealedFolder(
                         in.readList(SealedLog::read),
                         in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
                         in.hasMore() ? in.readVarint() : 0,
-                        in.hasMore() ? HistorySettings.readLimits(in) : HistorySettings.DEFAULT),
+                        in.hasMore() ? HistorySettings.readLimits(in) : HistorySettings.DEFAULT,
+ in.hasMore() ? in.readList(HeldRevocation::read) : List.of()),
                 EARLIER_KIND);
     }
 
@@ -117,6 +123,6 @@ public record SealedFolder(
                 .writeList(history, HeldBlocks::write)
                 .writeVarint(freeBytes);
         limits.writeLimits(out);
-        return out.toArray();
+        return out.writeList(revocations, HeldRevocation::write).toArray();
     }
 }

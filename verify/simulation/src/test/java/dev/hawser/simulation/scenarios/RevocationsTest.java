@@ -2,6 +2,9 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
+import java.util.Objects;
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
@@ -197,6 +200,23 @@ class RevocationsTest {
         directory.start();
         story.passMillis(15_000);
         assertThat(recorded()).containsExactly(FOR_GOOD);
+    }
+
+    @Test
+    void aRecoveryRecordsWhatWasRevokedWhileTheDirectoryWasLost() {
+        directory().kill();
+        var unused = answerTo(revoke());
+
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        servers.forEach(SimulatedServer::kill);
+        servers.forEach(recovery::seal);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        servers.stream().filter(server -> !server.isUp()).forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+
+        assertThat(recorded()).containsExactly(FOR_GOOD);
+        assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
     }
 
     @Test
