@@ -186,7 +186,9 @@ public final class Rebuild {
                 ? null
                 : IdRanges.of(
                         losses().closed().stream().map(ShareEntry::id).sorted().toList());
-        directory.record(folders.stream().flatMap(folder -> folder.revocations().stream()).toList());
+        directory.record(folders.stream()
+                .flatMap(folder -> folder.revocations().stream())
+                .toList());
         DirectoryState first = directory.successor(
                 cluster, members, replicas, this::startOf, lastTime + Lineage.LEAP_MICROS, closed, completeThrough());
         List<Long> sections = new ArrayList<>();

@@ -1,14 +1,14 @@
 package dev.hawser.server.recovery;
 
-import dev.hawser.server.directory.HeldRevocation;
-import dev.hawser.server.HeldRevocations;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.replication.offline.Archive;
 import dev.hawser.replication.offline.LogExport;
 import dev.hawser.replication.offline.SealedLog;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.FolderMemory;
+import dev.hawser.server.HeldRevocations;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.HeldRevocation;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.store.history.HeldBlocks;
@@ -38,7 +38,7 @@ public record SealedFolder(
         List<HeldBlocks> history,
         long freeBytes,
         HistorySettings limits,
- List<HeldRevocation> revocations) {
+        List<HeldRevocation> revocations) {
     private static final String KIND = "sealed data folder of Hawser, format 2";
     private static final String EARLIER_KIND = "sealed data folder of Hawser, format 1";
 
@@ -71,7 +71,7 @@ public record SealedFolder(
                 HeldBlocks.on(disk),
                 disk.freeBytes(),
                 limits,
- HeldRevocations.on(disk));
+                HeldRevocations.on(disk));
         writer.finish(folder.manifest());
         return folder;
     }
@@ -96,7 +96,7 @@ public record SealedFolder(
                         in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
                         in.hasMore() ? in.readVarint() : 0,
                         in.hasMore() ? HistorySettings.readLimits(in) : HistorySettings.DEFAULT,
- in.hasMore() ? in.readList(HeldRevocation::read) : List.of()),
+                        in.hasMore() ? in.readList(HeldRevocation::read) : List.of()),
                 EARLIER_KIND);
     }
 
