@@ -53,21 +53,24 @@ final class DialectSurvey {
         try (BufferedReader in = file.open()) {
             long number = 1;
             for (String line = in.readLine(); line != null; line = in.readLine(), number++) {
-                boolean tells = line.indexOf('\\') >= 0 || line.indexOf('"') >= 0 || line.contains("NULL");
+                boolean mayBeDumped = line.indexOf('\\') >= 0 || line.contains("NULL");
+                boolean hasQuotes = line.indexOf('"') >= 0;
                 for (DialectSurvey survey : surveys) {
-                    survey.take(number, line, tells);
+                    survey.take(number, line, mayBeDumped, hasQuotes);
                 }
             }
         }
         return surveys;
     }
 
-    private void take(long number, String line, boolean tells) {
+    private void take(long number, String line, boolean mayBeDumped, boolean hasQuotes) {
         if (firstRow == 0 && line.contains(separator)) {
             firstRow = number;
         }
         hasEmptyCell = hasEmptyCell || line.endsWith(separator) || line.contains(twoSeparators);
-        if (!tells) {
+        // Between commas, only the quotes of the first row tell anything.
+        boolean mayQuotesTell = number == 1 || number == firstRow || (firstRow > 0 && !separator.equals(","));
+        if (!mayBeDumped && !(hasQuotes && mayQuotesTell)) {
             return;
         }
         for (String cell : cells.split(line, -1)) {
