@@ -109,6 +109,7 @@ class ClosedSharesTest {
     void aBackupOfAHalfFilledShareRestoresItClosed() throws Exception {
         importAPart();
         run("backup", backup).succeeded();
+        assertThat(run("export", "--as-operator", "yard/*").failed()).contains("'yard/new' was closed");
         assertThat(run("restore", backup, "--shares", "yard/new", "--as", "copy")
                         .failed())
                 .contains("only a part");
@@ -143,6 +144,7 @@ class ClosedSharesTest {
         assertThat(run("restore", backup, "--shares", "yard/A").succeeded()).contains("hawser reopen 'yard/A'");
 
         assertThat(closedIn(hawser)).containsExactly("yard/A");
+        assertThat(run("export", "--as-operator", "yard/*").succeeded()).hasLineCount(3);
         Hawser operator = cluster.builder().asOperator().connect();
         SharedMap<Integer, Box> restored = boxesIn(operator.open("yard/A"));
         operator.run(tx -> restored.delete(tx, 1));

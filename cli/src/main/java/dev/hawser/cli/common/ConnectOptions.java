@@ -63,6 +63,10 @@ public final class ConnectOptions {
     /** A pipe, such as standard input, can be read only once, and a command may connect several times. */
     private volatile @Nullable String pipedToken;
 
+    public boolean isOperator() {
+        return asOperator;
+    }
+
     public Hawser connect() {
         return builder().connect();
     }
