@@ -50,3 +50,15 @@ The note's key is a digest of the file's objects, so another name or other line 
 `--again` first only ignored finished notes. A crash then left shares that were finished in the first run and in the second, which nobody could tell apart. So notes count their runs.
 
 I did not let a failed import delete its own shares. A second run of the same file may have opened them meanwhile. `hawser discard` leaves that to the operator.
+
+## What it costs
+
+One server and the command shared four cores of a busy machine. The two releases ran in turn.
+
+| Import into new shares | 0.5.0 | Now |
+|---|---|---|
+| 600,000 rows of CSV, 400 shares | 9.0, 7.6 and 8.6 s | 8.8, 9.0 and 8.8 s |
+| The command's processor time for that | 15.9, 15.1 and 17.7 s | 18.7, 18.6 and 18.3 s |
+| 10,000 shares of one row, once | 6.2 s | 8.2 s |
+
+The first version took a third more processor time, as it surveyed the quotes of every line for all four separators. In a profile, the survey and the digest now have 3% of the samples each. Each share costs two more opens and notes. An import into shares that exist now also needs the directory, to learn which are closed.

@@ -41,3 +41,7 @@ Commons CSV still cuts the cells. It reads `\\N` as `\N`, and so as null, which 
 
 - A table of nothing but text, with no `\N` and no header, loses its first row to the header. The plan shows that row as the columns' names.
 - MySQL's CSV with a header and no null, whose only escapes are doubled backslashes, keeps them doubled.
+
+## Other ways to save a file
+
+I generated 140 variants of a table, a dump and a file of records, as people and spreadsheets would save them. None crashed or lost a row. They showed one mistake: like a table, JSON records took their first field for the key, though the order of fields means nothing. They now need `--key`, or a field of that name.

@@ -321,6 +321,7 @@ class ImportExportTest {
                 {"bay":"A","n":1,"kg":null,"due":"2027-01-08T13:05:00Z","to":{"x":[0.5,0.12345678901234567890]}}""", """
                 {"bay":"B","n":2,"_id":{"$oid":"6b42"},"on":{"$date":{"$numberLong":"-1000"}},"fee":{"$numberDecimal":"1.50"}}"""));
         assertThat(load().failed()).contains("--share");
+        assertThat(load("--share", share).failed()).contains("--key");
         assertThat(load("--share", share, "--key", "due").failed())
                 .contains("line " + (layout.startsWith("[") ? 3 : 2));
 

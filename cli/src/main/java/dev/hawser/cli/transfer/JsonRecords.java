@@ -50,6 +50,11 @@ final class JsonRecords implements EntrySource {
                 .orElseThrow(() -> new IllegalArgumentException(
                         "No record of %s has the field '%s'. Nothing was imported.".formatted(file.name(), name)));
         destination = new Destination(file, options, List.copyOf(names), require);
+        if (options.key().isEmpty() && Destination.find(names, "key").isEmpty()) {
+            // The order of a record's fields means nothing, so the first is no key.
+            throw new IllegalArgumentException("Say which field of %s is the key, as in --key '%s'."
+                    .formatted(file.name(), names.iterator().next()));
+        }
         options.types()
                 .forEach((name, type) -> typed.computeIfAbsent(require.apply(name), field -> new CsvColumn(field, 0))
                         .setType(type));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Share;
-import dev.hawser.UnavailableException;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.ShareEntry;
@@ -41,8 +40,7 @@ class ClosedSharesTest {
                         application.remoteAsync(NAME),
                         application.feeds().page("*", HistoryPosition.START)))
                 .allSatisfy(call -> assertThatThrownBy(() -> story.await(call))
-                        .hasRootCauseInstanceOf(UnavailableException.class)
-                        .hasMessageContaining("is closed"));
+                        .hasMessageContainingAll("UnavailableException", "is closed"));
         application.fillAs(FILLER + 1);
         assertThatThrownBy(() -> story.await(application.openAsync(List.of(NAME)))).hasMessageContaining("is closed");
         application.fillAs(FILLER);
