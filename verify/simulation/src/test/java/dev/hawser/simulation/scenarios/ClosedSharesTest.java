@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
 import dev.hawser.Share;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.history.HistoryPosition;
@@ -35,10 +36,12 @@ class ClosedSharesTest {
 
         HawserClient application = story.connect().hawser();
         assertThat(entryIn(story).group()).isEqualTo(otherGroup);
-        assertThat(List.of(
+        List<CompletableFuture<?>> calls = List.of(
                         application.openAsync(List.of(NAME)),
                         application.remoteAsync(NAME),
-                        application.feeds().page("*", HistoryPosition.START)))
+                        application.feeds().page("*", HistoryPosition.START));
+        story.passMillis(15_000);
+        assertThat(calls)
                 .allSatisfy(call -> assertThatThrownBy(() -> story.await(call))
                         .hasMessageContainingAll("UnavailableException", "is closed"));
         application.fillAs(FILLER + 1);
