@@ -56,7 +56,8 @@ public final class ExportCommand extends PrintingCommand {
                 throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
             }
             for (ListedShare share : shares) {
-                if (LoadNote.allIn(spool, share).stream().anyMatch(note -> note.isBeingFilled() || (note.filler() != 0 && !cluster.isOperator()))) {
+                if (LoadNote.allIn(spool, share).stream()
+                        .anyMatch(note -> note.isBeingFilled() || (note.filler() != 0 && !cluster.isOperator()))) {
                     throw new IllegalStateException(
                             "The share '%s' was closed by an import or a restore at the export's moment. Export it once it is open."
                                     .formatted(share.name()));

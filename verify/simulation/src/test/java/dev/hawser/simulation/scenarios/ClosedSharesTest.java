@@ -3,17 +3,17 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
 import dev.hawser.Share;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.history.HistoryPosition;
-import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A share that an import fills, while the servers fail or are of two releases. */
@@ -37,15 +37,16 @@ class ClosedSharesTest {
         HawserClient application = story.connect().hawser();
         assertThat(entryIn(story).group()).isEqualTo(otherGroup);
         List<CompletableFuture<?>> calls = List.of(
-                        application.openAsync(List.of(NAME)),
-                        application.remoteAsync(NAME),
-                        application.feeds().page("*", HistoryPosition.START));
+                application.openAsync(List.of(NAME)),
+                application.remoteAsync(NAME),
+                application.feeds().page("*", HistoryPosition.START));
         story.passMillis(15_000);
         assertThat(calls)
                 .allSatisfy(call -> assertThatThrownBy(() -> story.await(call))
                         .hasMessageContainingAll("UnavailableException", "is closed"));
         application.fillAs(FILLER + 1);
-        assertThatThrownBy(() -> story.await(application.openAsync(List.of(NAME)))).hasMessageContaining("is closed");
+        assertThatThrownBy(() -> story.await(application.openAsync(List.of(NAME))))
+                .hasMessageContaining("is closed");
         application.fillAs(FILLER);
         Share again = story.await(application.openAsync(List.of(NAME))).get(0);
         assertThat(again.counter("rows").get(application.snapshot())).isEqualTo(1);
@@ -58,7 +59,8 @@ class ClosedSharesTest {
         assertThat(importer.canCloseShares()).isFalse();
         importer.fillAs(FILLER);
 
-        assertThatThrownBy(() -> story.await(importer.createAsync(List.of(NAME)))).hasMessageContaining("0.6.0");
+        assertThatThrownBy(() -> story.await(importer.createAsync(List.of(NAME))))
+                .hasMessageContaining("0.6.0");
 
         assertThat(story.gateway().catalog().share(NAME)).isNull();
     }
