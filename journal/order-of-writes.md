@@ -31,3 +31,16 @@ An update marks its entry as commuting, and each field that it sets as overwritt
 - If the last call fails, the entry ends as one of the wave before it, and not surely as the last of those.
 - Appends and the moves in a list are not ordered.
 
+## Measured
+
+`hawser bench moves --scale 0.05` and `storm --writers 100` ran in turn with and without the order, for 6 s each, with one server. Server and client shared four cores of a machine whose load changed between the pairs, so only the figures of one row compare.
+
+| Commits a second | Without | With |
+|---|---|---|
+| `moves`, with a line for every entry | 60,132 | 52,917 |
+| `moves`, with no line for a sole writer | 42,381 | 40,127 |
+| The same again | 42,482 | 36,614 |
+| `storm` | 948 | 1,296 |
+| The same again | 564 | 544 |
+
+A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. We have not found out why, and would look there first. The marks are also a map of boxed hashes, where arrays would do. `storm` shows no cost beyond its noise.

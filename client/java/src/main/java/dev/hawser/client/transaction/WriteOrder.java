@@ -34,6 +34,12 @@ final class WriteOrder {
     private final AtomicLong lastNumber = new AtomicLong();
     private final HolderTable<Line> lines = new HolderTable<>();
 
+    /** Nearly every entry has only one writer at a time, and then gets no line. */
+    private final HolderTable<Place> soleWriters = new HolderTable<>();
+
+    /** The lines that a declaration has changed so far. */
+    private final List<Long> changed = new ArrayList<>();
+
     /** The calls whose waits may be over. They go on only between the steps of others, or endings would nest without limit. */
     private final ArrayDeque<Place> due = new ArrayDeque<>();
 
@@ -103,7 +109,14 @@ final class WriteOrder {
         Place waveEnd;
 
         int waveSize;
-        Mode waveMode = Mode.ALONE;
+        Mode waveMode;
+
+        Line(Place first, Mode mode) {
+            places.put(first, mode);
+            waveEnd = first;
+            waveSize = 1;
+            waveMode = mode;
+        }
 
         boolean isInWave(Place place) {
             return waveEnd != null && place.number <= waveEnd.number;
@@ -158,8 +171,8 @@ final class WriteOrder {
                 insert(place, hash, mode);
             }
         });
-        former.byHash().keySet().forEach(this::advance);
-        marks.byHash().keySet().forEach(this::advance);
+        changed.forEach(this::advance);
+        changed.clear();
         stopAwaitingRunOf(place);
     }
 
@@ -198,8 +211,8 @@ final class WriteOrder {
     /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. The rule is that of {@link Lines}. */
     long retryAfterMicrosIfRefused(Place place, long nowMicros, long allowedMicros) {
         for (long hash : place.marks.byHash().keySet()) {
-            Line line = Objects.requireNonNull(lines.get(hash));
-            if (line.isInWave(place) || line.places.get(place) != Mode.ALONE) {
+            Line line = lines.get(hash);
+            if (line == null || line.isInWave(place) || line.places.get(place) != Mode.ALONE) {
                 continue;
             }
             Place first = Objects.requireNonNull(line.firstWaiting()).getKey();
@@ -228,9 +241,16 @@ final class WriteOrder {
     private void insert(Place place, long hash, Mode mode) {
         Line line = lines.get(hash);
         if (line == null) {
-            line = new Line();
+            Place sole = soleWriters.get(hash);
+            if (sole == null) {
+                soleWriters.put(hash, place);
+                return;
+            }
+            soleWriters.remove(hash);
+            line = new Line(sole, Objects.requireNonNull(sole.marks.byHash().get(hash)));
             lines.put(hash, line);
         }
+        changed.add(hash);
         if (mode != Mode.COMMUTES || line.waveMode != Mode.COMMUTES) {
             callBackLaterCalls(line, place);
         }
@@ -260,7 +280,12 @@ final class WriteOrder {
     }
 
     private void remove(Place place, long hash) {
-        Line line = Objects.requireNonNull(lines.get(hash));
+        Line line = lines.get(hash);
+        if (line == null) {
+            soleWriters.remove(hash);
+            return;
+        }
+        changed.add(hash);
         line.places.remove(place);
         if (!line.isInWave(place)) {
             place.linesAwaited--;
@@ -271,8 +296,10 @@ final class WriteOrder {
 
     /** Lets those join the wave who may, or begins the next. */
     private void advance(long hash) {
-        Line line = Objects.requireNonNull(lines.get(hash));
-        if (line.places.isEmpty()) {
+        Line line = lines.get(hash);
+        if (line == null) {
+            return;
+        } else if (line.places.isEmpty()) {
             lines.remove(hash);
             return;
         }
