@@ -32,6 +32,15 @@ What is still by hand:
 Six kinds turned out to be one pattern, a further kind with more fields at its end. That became `@Longer`.
 
 A record cannot be given a method by a processor, so `write` is a chain of `instanceof` in the order of the kinds. The messages of each commit have low kinds, and between servers they travel in bundles.
+Three alternated runs on four cores of a busy machine gave:
+
+| | By hand | Generated |
+|---|---|---|
+| Writing one of six common messages to a process, in ns | 22.8, 18.2, 22.2 | 23.1, 21.7, 26.3 |
+| Reading one, in ns | 19.6, 16.1, 23.5 | 19.7, 14.8, 26.4 |
+| `bench moves --scale 0.05 --writers 256`, in thousands of commits a second | 57, 38, 51 | 48, 75, 44 |
+
+So the chain costs about 3 ns, where a commit takes about 60 µs of processor time in all. The benchmark's noise is far larger than that.
 
 ## Optional fields
 

@@ -8,7 +8,6 @@ import { splitKey } from '../values/collection-keys.js';
 import { type Fetcher, isOutage, type Need } from './extracts.js';
 
 const BATCHES_PER_SPLIT = 32;
-const OBJECTS_PER_KEY = 4;
 const MAX_BATCH_BYTES = 32 << 10;
 const WEIGHT_AT_ONCE = 256;
 /** A gateway sets so much more memory aside for a range than for one key. */
@@ -70,11 +69,10 @@ export class Glimpses {
   /** Returns the needs that the answer has not reached. */
   async #fetchKeys(batch: Need[], look: Look): Promise<Need[]> {
     const { share, selection } = batch[0]!;
-    const limit = batch.length === 1 ? 1 : OBJECTS_PER_KEY * batch.length;
     const named = batch.length > 1 && { keys: batch.map(keyOf) };
     const { entries, end } = await look({
       share,
-      selection: { ...selection, to: batch.at(-1)!.selection.to, limit, ...named },
+      selection: { ...selection, to: batch.at(-1)!.selection.to, limit: batch.length, ...named },
     });
     const byKey = new Map(entries.map((entry) => [entry.key, [entry]]));
     for (const need of batch) if (keyOf(need) < end) this.#found.set(labelOf(need), byKey.get(keyOf(need)) ?? []);

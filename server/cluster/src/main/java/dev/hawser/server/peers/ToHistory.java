@@ -105,13 +105,13 @@ public sealed interface ToHistory extends Message {
      * @param highest no commit or proposal of the group has a later time so far
      * @param timeOfDayMicros the leader's, by which it had stamped no commit above the highest time
      */
-    @Kind(6)
-    record Consumers(
+    @Kind(160)
+record Consumers(
             @Fixed long request,
             long last,
             long highest,
             List<ConsumerEntry> consumers,
-            @Longer(160) @Signed long timeOfDayMicros)
+            @Signed long timeOfDayMicros)
             implements ToHistory {}
 
     /** Answers {@code ToGroup.AskExtract}, with the place in the log and the version of the set of stores that it rests on. */

@@ -371,22 +371,20 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
     }
 
     private void listShares(ToGateway.AskPresent ask) {
-        // This stands in for the clock of a leader that tells none, during an upgrade.
-        long timeOfDayMicros = exchange.routes.loop().wallMicros();
         // It is read first, so the list is at least as new. It is never 0, which stands for no known version.
         long version = exchange.catalog.risingVersion() + 1;
         if (version == ask.knownVersion() || ask.knownVersion() == ToGateway.AskPresent.TIMES_ONLY) {
-            tellPresent(ask, version, List.of(), timeOfDayMicros);
+            tellPresent(ask, version, List.of());
         } else {
             exchange.catalog.list(
                     ask.pattern().split("\\*", -1)[0],
                     exchange.routes.loop(),
-                    answer.after(shares -> tellPresent(ask, version, shares, timeOfDayMicros)));
+                    answer.after(shares -> tellPresent(ask, version, shares)));
         }
     }
 
-    private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares, long timeOfDayMicros) {
-        Exchange.<ToHistory.Consumers>askEach(
+    private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares){
+Exchange.<ToHistory.Consumers>askEach(
                 exchange.catalog.dataGroups(),
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
                 answer.after(all -> answer.accept(new ToProcess.Present(
@@ -404,7 +402,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                                 .toList(),
                         all.stream()
                                 .mapToLong(
-                                        told -> told.timeOfDayMicros() == 0 ? timeOfDayMicros : told.timeOfDayMicros())
+                                        ToHistory.Consumers::timeOfDayMicros)
                                 .min()
                                 .orElseThrow()))));
     }
