@@ -3,7 +3,6 @@ package dev.hawser.server.peers;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
-import dev.hawser.codegen.Wire.Longer;
 import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.codegen.Wire.Signed;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -106,13 +105,12 @@ public sealed interface ToHistory extends Message {
      * @param timeOfDayMicros the leader's, by which it had stamped no commit above the highest time
      */
     @Kind(160)
-record Consumers(
+    record Consumers(
             @Fixed long request,
             long last,
             long highest,
             List<ConsumerEntry> consumers,
-            @Signed long timeOfDayMicros)
-            implements ToHistory {}
+            @Signed long timeOfDayMicros) implements ToHistory {}
 
     /** Answers {@code ToGroup.AskExtract}, with the place in the log and the version of the set of stores that it rests on. */
     @Kind(90)

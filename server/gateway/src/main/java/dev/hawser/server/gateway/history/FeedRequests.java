@@ -383,8 +383,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
         }
     }
 
-    private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares){
-Exchange.<ToHistory.Consumers>askEach(
+    private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares) {
+        Exchange.<ToHistory.Consumers>askEach(
                 exchange.catalog.dataGroups(),
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
                 answer.after(all -> answer.accept(new ToProcess.Present(
@@ -401,8 +401,7 @@ Exchange.<ToHistory.Consumers>askEach(
                                 .map(share -> new ListedShare(share.id(), share.name(), share.generation()))
                                 .toList(),
                         all.stream()
-                                .mapToLong(
-                                        ToHistory.Consumers::timeOfDayMicros)
+                                .mapToLong(ToHistory.Consumers::timeOfDayMicros)
                                 .min()
                                 .orElseThrow()))));
     }
