@@ -50,6 +50,9 @@ final class StatusDigest {
     /** A slow holder is always listed, but one that is merely distant needs no operator. */
     private static final long TROUBLESOME_TURN_MICROS = Micros.ofMillis(500);
 
+    /** A failover decides its attempts well within this. */
+    private static final long LONG_UNDECIDED_MICROS = Micros.ofSeconds(5);
+
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
     private final IntPredicate isSlow;
@@ -321,6 +324,7 @@ final class StatusDigest {
                     .ifPresent(obstacle ->
                             problems.add("the merge waits, as " + obstacle + ", or run 'hawser merge --call-off'"));
         }
+        problems.addAll(longUndecided());
         readOnly().problem(groups).ifPresent(problems::add);
         problems.addAll(HistoryStatus.of(directory.layout(), replies).problems());
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
@@ -363,6 +367,22 @@ final class StatusDigest {
             }
         }
         return problems;
+    }
+
+    /** Names the oldest attempt of each group that has waited for seconds. */
+    private List<String> longUndecided() {
+        Set<Integer> named = new HashSet<>();
+        return inDoubt().stream()
+                .filter(attempt -> attempt.ageMicros() >= LONG_UNDECIDED_MICROS && named.add(attempt.heldBy()))
+                .map(attempt -> ("transaction %s has been undecided in group %d for %d s, and %s. It needs the leaders of groups %s."
+                                + " If those run and reach each other, restart the leader of group %2$d")
+                        .formatted(
+                                attempt.id(),
+                                attempt.heldBy(),
+                                attempt.ageMicros() / Micros.ofSeconds(1),
+                                attempt.parked() ? "its objects are in doubt" : "the views of its shares stand still",
+                                attempt.groups()))
+                .toList();
     }
 
     private List<String> problemsWithTime() {

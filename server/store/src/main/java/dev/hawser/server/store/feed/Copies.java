@@ -56,7 +56,7 @@ public final class Copies {
 
     private long fedBytes;
     private boolean busy;
-    private @Nullable Timer next;
+    private boolean isServing;
 
     public Copies(GroupContext context, GroupState state, FeedTail tail, int term) {
         this.context = context;
@@ -175,7 +175,7 @@ public final class Copies {
         if (isLost || chunk == copy.latestNumber + 1) {
             copy.askedNumber = Math.max(copy.askedNumber, chunk);
             asked.add(copy);
-            if (next == null) {
+            if (!isServing) {
                 serve();
             }
         }
@@ -194,22 +194,15 @@ public final class Copies {
                         > context.paths().silence().microsOf(LAPSE_TICKS));
     }
 
-    public void stop() {
-        asked.clear();
-        if (next != null) {
-            next.cancel();
-        }
-    }
-
     private void serve() {
-        next = asked.isEmpty() ? null : Timer.NONE;
-        if (next != null) {
+        isServing = !asked.isEmpty();
+        if (isServing) {
             state.whenCaughtUp(context.loop(), this::serveOldest);
         }
     }
 
     private void serveOldest() {
-        next = null;
+        isServing = false;
         if (asked.isEmpty()) {
             return;
         }
@@ -220,7 +213,8 @@ public final class Copies {
         if (copy.isOver()) {
             open.remove(copy.id);
         }
-        next = context.loop().schedule(1 + (busy ? copy.sentBytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
+        isServing = true;
+        context.loop().schedule(1 + (busy ? copy.sentBytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
     }
 
     private abstract static class OpenCopy {

@@ -281,7 +281,7 @@ final class AttemptScheduler implements Bundles.Host {
         return !waiting.isEmpty() || !votingLast.isEmpty();
     }
 
-    void stop() {
+    void releaseMemory() {
         unanswered.values().forEach(this::release);
         unchecked.values().forEach(this::release);
     }

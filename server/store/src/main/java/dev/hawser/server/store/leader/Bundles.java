@@ -79,7 +79,7 @@ final class Bundles {
         return hasRoom;
     }
 
-    void stop() {
+    void releaseMemory() {
         queue.forEach(Waiting::release);
     }
 

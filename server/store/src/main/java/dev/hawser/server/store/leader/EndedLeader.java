@@ -22,12 +22,11 @@ public final class EndedLeader {
     private final GroupState state;
     private final FinalAnswers answers;
     private final long pass;
-    private final Timer announcing;
     private GroupCheckpoint rest;
     private @Nullable FinalPiece latest;
 
-    public EndedLeader(GroupContext context, GroupState state, Replica replica, int term) {
-        this.context = context;
+    public EndedLeader(GroupContext ofReplica, GroupState state, Replica replica, int term) {
+        context = ofReplica.forOneTerm();
         this.state = state;
         answers = new FinalAnswers(context, context.group(), state, replica::stopFork);
         pass = context.loop().random().nextLong() | 1;
@@ -36,8 +35,7 @@ public final class EndedLeader {
         // It will never have an undecided attempt again, so it holds no other group's floor back.
         var leading = new ToServer.Leading(context.group(), term, Long.MAX_VALUE, 0, 0, end.era(), end.index());
         context.sendToAllServers(leading);
-        announcing =
-                context.loop().every(context.paths().silence().tickMicros(), () -> context.sendToAllServers(leading));
+        context.loop().every(context.paths().silence().tickMicros(), () -> context.sendToAllServers(leading));
     }
 
     public void handle(int server, ToGroup message) {
@@ -50,7 +48,7 @@ public final class EndedLeader {
     }
 
     public void stop() {
-        announcing.cancel();
+        context.endTerm();
     }
 
     private FinalPiece piece(int number) {

@@ -18,17 +18,12 @@ final class Rechecks {
     private long restsUntilMicros = Long.MIN_VALUE;
     private boolean isPosted;
     private boolean isScheduled;
-    private boolean stopped;
 
     Rechecks(GroupContext context, Departures departures, Turns turns, AttemptScheduler scheduler) {
         this.context = context;
         this.departures = departures;
         this.turns = turns;
         this.scheduler = scheduler;
-    }
-
-    void stop() {
-        stopped = true;
     }
 
     void run() {
@@ -50,9 +45,7 @@ final class Rechecks {
             isPosted = true;
             context.loop().execute(() -> {
                 isPosted = false;
-                if (!stopped) {
-                    run();
-                }
+                run();
             });
         }
     }
@@ -63,9 +56,7 @@ final class Rechecks {
             isScheduled = true;
             context.loop().schedule(context.settings().lingerMicros(), () -> {
                 isScheduled = false;
-                if (!stopped) {
-                    run();
-                }
+                run();
             });
         }
     }

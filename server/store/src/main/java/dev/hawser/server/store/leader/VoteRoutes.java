@@ -69,7 +69,7 @@ final class VoteRoutes {
     }
 
     /** Sends the followers the votes that have been gathered. */
-    private void flush() {
+    void flush() {
         gathered.forEach((lane, votes) -> {
             Route route = Objects.requireNonNull(byGateway.get(lane.server()));
             var passOn = new ToGroup.PassOn(state.index(), lane.server(), lane.number(), votes.toSlice());

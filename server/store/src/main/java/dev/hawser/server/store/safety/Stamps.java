@@ -30,10 +30,14 @@ public final class Stamps {
     private long nextStamp;
     private long pledged;
 
+    /** Where the state stood after this leader's last batch, or when its term began. */
+    private long appliedIndex;
+
     /** Starts a term. The state must have applied all that earlier terms have committed. */
     public Stamps(GroupState state) {
         this.state = state;
         nextStamp = pledgeLimit();
+        appliedIndex = state.index();
     }
 
     /** Returns the stamp that a batch would get now: the suggested one, unless an earlier suggestion was higher. */
@@ -52,6 +56,7 @@ public final class Stamps {
     /** Notes that the oldest batch in flight has been applied. */
     public void onApplied() {
         long stamp = inFlight.remove();
+        appliedIndex = state.index();
         invariant(state.last() >= stamp, "the batch stamped %s has left the last time at %s", stamp, state.last());
     }
 
@@ -62,6 +67,12 @@ public final class Stamps {
 
     /** Returns closed times that hold for a hub which has the feed of exactly the batches applied so far. */
     public ClosedTimes pledge() {
+        // The reach beyond another leader's batch is full of that leader's commits.
+        invariant(
+                state.index() == appliedIndex,
+                "a leader whose last batch is %s pledges at %s",
+                appliedIndex,
+                state.index());
         long time = Math.min(inFlight.isEmpty() ? nextStamp : inFlight.element(), pledgeLimit());
         invariant(time >= pledged, "a pledge falls from %s to %s", pledged, time);
         pledged = time;

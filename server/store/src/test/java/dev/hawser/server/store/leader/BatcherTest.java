@@ -2,6 +2,9 @@ package dev.hawser.server.store.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.kernel.commit.Denial;
+import dev.hawser.server.store.log.Command;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
@@ -112,6 +115,35 @@ class BatcherTest {
         List<Integer> sizes = List.copyOf(host.countByBatch.values());
         assertThat(sizes.subList(0, 8)).containsOnly(256);
         assertThat(sizes.subList(8, 16)).allMatch(size -> size > 512);
+    }
+
+    @Test
+    void everyAppointmentIsKeptThoughMoreAreDueThanABatchTakes() {
+        long time = batcher.stamp() + 10_000;
+        for (int i = 0; i < BACKLOG; i++) {
+            batcher.appoint(time, unused -> applied.add(Haste.NEXT));
+        }
+        loop.passMillis(20);
+
+        applyAll();
+
+        assertThat(applied).hasSize(BACKLOG);
+    }
+
+    @Test
+    void commandsThatAreDueAtAnAppointmentAllGoBeforeItThoughTheyFillSeveralBatches() {
+        long time = batcher.stamp() + 10_000;
+        var denial = new Denial(Denial.Reason.CONFLICT, 1, Key.of("k".repeat(1_000)), null);
+        for (int birth = 1; birth <= 3 * BACKLOG; birth++) {
+            var attempt = new Attempt(new TxId(1, 1, birth), 1, 0, 1, 0, List.of());
+            batcher.logAt(time, new Command.Deny(AttemptId.of(attempt), denial), unused -> applied.add(Haste.PACED));
+        }
+        batcher.appoint(time, unused -> applied.add(Haste.NEXT));
+        loop.passMillis(20);
+
+        applyAll();
+
+        assertThat(applied.indexOf(Haste.NEXT)).isEqualTo(3 * BACKLOG);
     }
 
     private final class CountingHost implements Bundles.Host {

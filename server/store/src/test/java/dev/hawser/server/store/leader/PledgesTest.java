@@ -1,6 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.ManualLoop;
@@ -117,6 +118,14 @@ class PledgesTest {
         loop.passMillis(20);
         assertThat(Batch.decode(replica.proposed.element()).header().stamp())
                 .isBetween(pledged, behind.clock().now());
+    }
+
+    @Test
+    void noPledgeRestsOnAnotherLeadersBatch() {
+        var stamps = new Stamps(group.state());
+        group.commit(group.attempt(ScriptedGroup.put(Key.of("slot"))));
+
+        assertThatThrownBy(stamps::pledge).isInstanceOf(AssertionError.class);
     }
 
     private void applyTheBatchInFlight() {
