@@ -29,7 +29,7 @@ class PledgesTest {
     private final NotingReplica replica = new NotingReplica();
     private final List<ClosedTimes> heard = new ArrayList<>();
     private final GroupContext context = new LoneServer().contextOn(loop);
-    private final Leader leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1);
+    private Leader leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1);
 
     @BeforeEach
     void leadAndListenAsTheHub() {
@@ -94,6 +94,11 @@ class PledgesTest {
     @Test
     void anUndecidedAttemptStillHoldsItsShare() {
         var vote = (Vote.Yes) Objects.requireNonNull(group.prepare(group.attempt(ScriptedGroup.put(Key.of("slot")))));
+        leader.stop();
+        leader = new Leader(context, group.state(), new FeedTail(1 << 10), replica, 1_000);
+        leader.start();
+        loop.passMillis(30);
+        applyTheBatchInFlight();
         loop.passMillis(5);
         wantThePresent();
 

@@ -77,6 +77,26 @@ class UnseenWritesTest {
     }
 
     @Test
+    void theBacklogThatANewLeaderInheritsStaysOnTheFastPath() {
+        var group = new ScriptedGroup();
+        CollectionKey jobs = CollectionKey.of("jobs", CollectionKind.INTEGER_MAP);
+        List<Attempt> backlog = new ArrayList<>();
+        for (long job = 0; job < 100; job++) {
+            backlog.add(group.attempt(put(jobs.keyOf(job))));
+        }
+        backlog.add(group.attempt(put(KEYS.get(0))));
+        group.commit(group.attempt(put(jobs.keyOf(-1L))));
+        GroupState state = group.state();
+        Decider.Draft draft = new Decider(state, state.term + 2).begin(state.last() + 10, 0, 0);
+
+        List<Attempt> leavers = backlog.stream()
+                .filter(old -> ScriptedGroup.tryCommit(draft, new Command.Validate(List.of(1), old, false)) == 0)
+                .toList();
+
+        assertThat(leavers).as("only the key of another type").containsExactly(backlog.get(100));
+    }
+
+    @Test
     void aMapWithTwoTypesCanStillBeRestored() {
         var group = new ScriptedGroup();
 
