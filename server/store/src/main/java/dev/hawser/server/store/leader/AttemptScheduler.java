@@ -412,7 +412,7 @@ final class AttemptScheduler implements Bundles.Host {
         }
         if (vote instanceof Vote.No no) {
             recentNoes.note(request.id, no);
-            hotObjects.lost(no.denial());
+            hotObjects.lost(no.denial(), request.author.label());
             if (request.onLoss != null && no.denial().reason().isRival()) {
                 request.onLoss.run();
             }

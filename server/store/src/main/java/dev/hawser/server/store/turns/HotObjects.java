@@ -1,5 +1,6 @@
 package dev.hawser.server.store.turns;
 
+import java.util.function.ToLongFunction;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
@@ -19,19 +20,18 @@ public final class HotObjects {
 
     private final Map<Place, GroupReport.HotObject> counts = new HashMap<>();
 
-    public void lost(Denial denial) {
+    public void lost(Denial denial, String label) {
         if (denial.share() != 0) {
-            count(new Place(denial.share(), denial.key()), "");
+            count(new Place(denial.share(), denial.key()), label);
         }
     }
 
-    public void queued(ToGroup.QueueForTurn request) {
-        int counted = 0;
-        for (Claim claim : request.claims()) {
-            if (claim.mode() != Claim.Mode.READ && counted++ < MAX_CLAIMS_COUNTED) {
-                count(new Place(claim.share(), claim.span().from()), request.label());
-            }
-        }
+    /** A request does not say on which of its claims the transaction has lost. That is most likely the one that was written last. */
+    public void queued(ToGroup.QueueForTurn request, ToLongFunction<Claim> lastWriteOf) {
+        request.claims().stream()
+                .limit(MAX_CLAIMS_COUNTED)
+                .max(Comparator.comparingLong(lastWriteOf))
+                .ifPresent(claim -> count(new Place(claim.share(), claim.span().from()), request.label()));
     }
 
     public void halve() {
