@@ -1,5 +1,5 @@
 import { expect, test } from 'vitest';
-import type { ReadContext, Snapshot, Transaction } from '../src/index.js';
+import { Decimal, type ReadContext, type Snapshot, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -78,4 +78,17 @@ test('an entry for which the function throws is named, and is left out only on r
   await hawser.transact((tx) => boxes.put(tx, 1, { size: { feet: 40 } }));
   expect([...bySize.find(hawser.snapshot(), 40).keys()]).toEqual([1, 2]);
   expect(bySize.unreadable(hawser.snapshot()).size).toBe(0);
+});
+
+test('a number is one attribute whatever its type and scale', async () => {
+  const hawser = await cluster.connect();
+  const weights = (await hawser.create('by-value')).map<{ kg: Decimal }>('weights').withShape('any');
+  const texts = ['5', '5.00', '50', '0.10', '0.100000000000000000010'];
+  await hawser.transact((tx) => texts.forEach((text) => weights.put(tx, text, { kg: new Decimal(text) })));
+  const index = weights.index<unknown>(({ kg }) => [{ kg }]);
+  const find = (kg: unknown) => [...index.find(hawser.snapshot(), [{ kg }]).keys()];
+
+  expect(find(5)).toEqual(['5', '5.00']);
+  expect(find(0.1)).toEqual(['0.10']);
+  expect(find(new Decimal('0.10000000000000000001'))).toEqual(['0.100000000000000000010']);
 });

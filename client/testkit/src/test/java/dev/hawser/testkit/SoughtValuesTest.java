@@ -3,6 +3,9 @@ package dev.hawser.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.AbortReason;
+import dev.hawser.Outcome;
+import java.math.BigDecimal;
 import dev.hawser.FeedChange;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
@@ -51,6 +54,35 @@ class SoughtValuesTest {
 
         assertThat(hawser.find(field, new Slot(1))).hasSize(1);
         assertThat(hawser.findAsync(field, new Slot(1)).join()).hasSize(1);
+    }
+
+    @Test
+    void aNumberIsOneValueWhateverItsTypeAndScale() throws Exception {
+        record Whole(int kg) {}
+        record Exact(BigDecimal kg) {}
+        var whole = hawser.create("kg/whole").map("boxes", Whole.class);
+        var exact = hawser.create("kg/exact").map("boxes", Exact.class);
+        hawser.run(tx -> {
+            whole.put(tx, "a", new Whole(5));
+            exact.put(tx, "b", new Exact(new BigDecimal("5.00")));
+            exact.put(tx, "c", new Exact(new BigDecimal("0.10")));
+            exact.put(tx, "d", new Exact(new BigDecimal("0.10000000000000000001")));
+        });
+        hawser.admin(
+                "create-index",
+                "{\"name\":\"kg\",\"pattern\":\"kg/*\",\"map\":\"boxes\",\"field\":\"kg\",\"unique\":true}");
+
+        assertThat(hawser.find("kg", new BigDecimal("5.0"))).hasSize(2);
+        assertThat(hawser.find("kg", 0.1)).hasSize(1);
+        assertThat(hawser.admin("status", "{}")).contains("the unique index 'kg' has older entries");
+        assertThat(hawser.runAsync(tx -> exact.put(tx, "e", new Exact(new BigDecimal("5"))))
+                        .join())
+                .isInstanceOfSatisfying(
+                        Outcome.Aborted.class, aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.DUPLICATE));
+        var open = hawser.open("kg/exact").map("boxes", Exact.class);
+        assertThat(open.index(Exact::kg).find(hawser.snapshot(), new BigDecimal("5"))).containsOnlyKeys("b");
+        assertThat(open.index(box -> box).find(hawser.snapshot(), new Exact(new BigDecimal("0.1"))))
+                .containsOnlyKeys("c");
     }
 
     @Test

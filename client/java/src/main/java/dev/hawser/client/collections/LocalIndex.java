@@ -98,7 +98,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             moveTo(version);
         }
         return new Found(
-                keysByAttribute.getOrDefault(comparable(attribute), Set.of()).stream()
+                keysByAttribute.getOrDefault(Attributes.comparable(attribute), Set.of()).stream()
                         .limit(limit)
                         .toList(),
                 leftOut.isEmpty() ? null : leftOut.values().iterator().next());
@@ -131,7 +131,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     private Reading at(Pages version, Key key) {
         byte[] object = version.get(key);
         try {
-            return new Reading(object == null ? null : comparable(attributeOf.apply(map.valueAt(key, object))), null);
+            return new Reading(object == null ? null : Attributes.comparable(attributeOf.apply(map.valueAt(key, object))), null);
         } catch (MappingException e) {
             return new Reading(null, e);
         } catch (Exception e) {
@@ -139,11 +139,6 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             return new Reading(
                     null, new MappingException("The index's function threw " + e + " for " + place + ".", e));
         }
-    }
-
-    /** An array equals only itself. */
-    private static @Nullable Object comparable(@Nullable Object attribute) {
-        return attribute instanceof byte[] bytes ? ByteBuffer.wrap(bytes) : attribute;
     }
 
     /** An entry's attribute, or why it could not be found. An absent entry has neither. */

@@ -50,6 +50,8 @@ final class StatusDigest {
     /** A slow holder is always listed, but one that is merely distant needs no operator. */
     private static final long TROUBLESOME_TURN_MICROS = Micros.ofMillis(500);
 
+    private static final int FIRST_VERSION_WITH_NUMBERS_BY_VALUE = 11;
+
     /** A failover decides its attempts well within this. */
     private static final long LONG_UNDECIDED_MICROS = Micros.ofSeconds(5);
 
@@ -325,6 +327,7 @@ final class StatusDigest {
                             problems.add("the merge waits, as " + obstacle + ", or run 'hawser merge --call-off'"));
         }
         problems.addAll(longUndecided());
+        problems.addAll(duplicatesInUniqueIndexes());
         readOnly().problem(groups).ifPresent(problems::add);
         problems.addAll(HistoryStatus.of(directory.layout(), replies).problems());
         if (directory.provenance().phase() != Provenance.Phase.SERVING) {
@@ -367,6 +370,19 @@ final class StatusDigest {
             }
         }
         return problems;
+    }
+
+    /** An upgrade can reveal some, and waits for a status without problems before each restart. So they are named only after it. */
+    private List<String> duplicatesInUniqueIndexes() {
+        return groups.stream()
+                .filter(group -> directory.releases().version() >= FIRST_VERSION_WITH_NUMBERS_BY_VALUE)
+                .flatMap(group -> group.leadersReport().stream())
+                .flatMap(report -> report.duplicatedIndexes().stream())
+                .distinct()
+                .map(name -> ("the unique index '%s' has older entries that share a value, as 5 and 5.00 do. It refuses new ones."
+                                + " Run its 'hawser index create' again to see them, and change or delete all but one")
+                        .formatted(name))
+                .toList();
     }
 
     /** Names the oldest attempt of each group that has waited for seconds. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.store;
 
+import java.util.Objects;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
@@ -16,6 +17,7 @@ import java.util.List;
  * @param hottest known to the leader only
  * @param slowHolders likewise
  * @param lostShares the shares whose moves its log has lost, likewise
+ * @param duplicatedIndexes the unique indexes in which several entries have one value. A server of 0.5.0 sends no such list
  */
 public record GroupReport(
         long last,
@@ -30,7 +32,11 @@ public record GroupReport(
         List<InDoubt> undecided,
         List<HotObject> hottest,
         List<SlowHolder> slowHolders,
-        List<Integer> lostShares) {
+        List<Integer> lostShares,
+        List<String> duplicatedIndexes) {
+    public GroupReport {
+        duplicatedIndexes = Objects.requireNonNullElse(duplicatedIndexes, List.of());
+    }
 
     /** An attempt that waits for the votes of other groups. */
     public record InDoubt(TxId id, List<Integer> groups, long ageMicros, boolean parked) {}

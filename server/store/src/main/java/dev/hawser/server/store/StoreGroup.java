@@ -218,7 +218,8 @@ public final class StoreGroup {
                 inDoubt,
                 hottest,
                 leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT),
-                leader == null ? List.of() : leader.lostShares());
+                leader == null ? List.of() : leader.lostShares(),
+ indexer.duplicated());
     }
 
     public void close() {

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.index;
 
+import java.util.List;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
@@ -194,6 +195,14 @@ public final class Indexer {
                 visitor.visit(share, time);
             }
         }
+    }
+
+    /** Returns the names of the unique indexes in which several entries have one value. */
+    public List<String> duplicated() {
+        return indexes.values().stream()
+                .filter(index -> index.someDuplicate() != Holders.NONE)
+                .map(index -> index.entry.name())
+                .toList();
     }
 
     /** Adds the indexes to what the state takes. */
