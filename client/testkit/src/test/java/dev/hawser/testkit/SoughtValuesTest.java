@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AbortReason;
-import dev.hawser.Outcome;
-import java.math.BigDecimal;
 import dev.hawser.FeedChange;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
+import dev.hawser.Outcome;
 import dev.hawser.Share;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -78,9 +78,11 @@ class SoughtValuesTest {
         assertThat(hawser.runAsync(tx -> exact.put(tx, "e", new Exact(new BigDecimal("5"))))
                         .join())
                 .isInstanceOfSatisfying(
-                        Outcome.Aborted.class, aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.DUPLICATE));
+                        Outcome.Aborted.class,
+                        aborted -> assertThat(aborted.reason()).isEqualTo(AbortReason.DUPLICATE));
         var open = hawser.open("kg/exact").map("boxes", Exact.class);
-        assertThat(open.index(Exact::kg).find(hawser.snapshot(), new BigDecimal("5"))).containsOnlyKeys("b");
+        assertThat(open.index(Exact::kg).find(hawser.snapshot(), new BigDecimal("5")))
+                .containsOnlyKeys("b");
         assertThat(open.index(box -> box).find(hawser.snapshot(), new Exact(new BigDecimal("0.1"))))
                 .containsOnlyKeys("c");
     }

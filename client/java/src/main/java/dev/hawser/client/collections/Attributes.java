@@ -54,15 +54,18 @@ final class Attributes {
         } else if (number instanceof Double || number instanceof Float) {
             return NormalForm.ofNumber(number.doubleValue());
         }
-        boolean isWhole =
-                number instanceof Long || number instanceof Integer || number instanceof Short || number instanceof Byte;
+        boolean isWhole = number instanceof Long
+                || number instanceof Integer
+                || number instanceof Short
+                || number instanceof Byte;
         return isWhole ? Values.ofLong(number.longValue()) : null;
     }
 
     /** A record keeps an {@code equals} that its author wrote. The one that the compiler writes is final. */
     private static Object comparableRecord(Record record) {
         try {
-            if (!Modifier.isFinal(record.getClass().getMethod("equals", Object.class).getModifiers())) {
+            if (!Modifier.isFinal(
+                    record.getClass().getMethod("equals", Object.class).getModifiers())) {
                 return record;
             }
             List<@Nullable Object> components = new ArrayList<>();

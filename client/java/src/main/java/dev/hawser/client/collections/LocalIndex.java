@@ -9,7 +9,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.ReadOnly;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -131,7 +130,8 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     private Reading at(Pages version, Key key) {
         byte[] object = version.get(key);
         try {
-            return new Reading(object == null ? null : Attributes.comparable(attributeOf.apply(map.valueAt(key, object))), null);
+            return new Reading(
+                    object == null ? null : Attributes.comparable(attributeOf.apply(map.valueAt(key, object))), null);
         } catch (MappingException e) {
             return new Reading(null, e);
         } catch (Exception e) {

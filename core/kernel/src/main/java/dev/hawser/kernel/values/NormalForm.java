@@ -1,9 +1,9 @@
 package dev.hawser.kernel.values;
 
-import java.math.MathContext;
-import java.math.BigDecimal;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.List;
 

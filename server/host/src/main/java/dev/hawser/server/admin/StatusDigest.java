@@ -379,9 +379,10 @@ final class StatusDigest {
                 .flatMap(group -> group.leadersReport().stream())
                 .flatMap(report -> report.duplicatedIndexes().stream())
                 .distinct()
-                .map(name -> ("the unique index '%s' has older entries that share a value, as 5 and 5.00 do. It refuses new ones."
-                                + " Run its 'hawser index create' again to see them, and change or delete all but one")
-                        .formatted(name))
+                .map(name ->
+                        ("the unique index '%s' has older entries that share a value, as 5 and 5.00 do. It refuses new ones."
+                                        + " Run its 'hawser index create' again to see them, and change or delete all but one")
+                                .formatted(name))
                 .toList();
     }
 
@@ -390,14 +391,17 @@ final class StatusDigest {
         Set<Integer> named = new HashSet<>();
         return inDoubt().stream()
                 .filter(attempt -> attempt.ageMicros() >= LONG_UNDECIDED_MICROS && named.add(attempt.heldBy()))
-                .map(attempt -> ("transaction %s has been undecided in group %d for %d s, and %s. It needs the leaders of groups %s."
-                                + " If those run and reach each other, restart the leader of group %2$d")
-                        .formatted(
-                                attempt.id(),
-                                attempt.heldBy(),
-                                attempt.ageMicros() / Micros.ofSeconds(1),
-                                attempt.parked() ? "its objects are in doubt" : "the views of its shares stand still",
-                                attempt.groups()))
+                .map(attempt ->
+                        ("transaction %s has been undecided in group %d for %d s, and %s. It needs the leaders of groups %s."
+                                        + " If those run and reach each other, restart the leader of group %2$d")
+                                .formatted(
+                                        attempt.id(),
+                                        attempt.heldBy(),
+                                        attempt.ageMicros() / Micros.ofSeconds(1),
+                                        attempt.parked()
+                                                ? "its objects are in doubt"
+                                                : "the views of its shares stand still",
+                                        attempt.groups()))
                 .toList();
     }
 

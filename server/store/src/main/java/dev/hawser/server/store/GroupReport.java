@@ -1,10 +1,10 @@
 package dev.hawser.server.store;
 
-import java.util.Objects;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.directory.ReadOnly;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What one replica can tell an operator of its group.

@@ -219,7 +219,7 @@ public final class StoreGroup {
                 hottest,
                 leader == null ? List.of() : leader.slowHolders(REPORT_LIMIT),
                 leader == null ? List.of() : leader.lostShares(),
- indexer.duplicated());
+                indexer.duplicated());
     }
 
     public void close() {

@@ -1,6 +1,5 @@
 package dev.hawser.server.store.index;
 
-import java.util.List;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
@@ -16,6 +15,7 @@ import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.FeedStep;
 import dev.hawser.server.store.safety.GroupState;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

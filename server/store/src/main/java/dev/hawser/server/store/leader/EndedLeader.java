@@ -1,7 +1,6 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.world.Mailbox;

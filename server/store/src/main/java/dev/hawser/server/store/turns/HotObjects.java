@@ -1,6 +1,5 @@
 package dev.hawser.server.store.turns;
 
-import java.util.function.ToLongFunction;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
@@ -10,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** A rough count of where transactions lose, for operators. Counts halve now and then, so it shows the recent past. */
 public final class HotObjects {

@@ -2,18 +2,17 @@ package dev.hawser.server.store.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.peers.AttemptId;
-import dev.hawser.kernel.commit.Denial;
-import dev.hawser.server.store.log.Command;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
@@ -21,6 +20,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.leader.Batcher.Haste;
+import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.Decider;
 import dev.hawser.server.store.safety.GroupState;

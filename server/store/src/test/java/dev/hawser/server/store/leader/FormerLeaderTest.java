@@ -3,12 +3,12 @@ package dev.hawser.server.store.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
-import dev.hawser.kernel.runtime.ManualLoop;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
@@ -40,7 +40,8 @@ class FormerLeaderTest {
         for (int request = 0; request < QUESTIONS; request++) {
             leader.handle(
                     LoneServer.ID,
-                    new ToGroup.AskExtract(0, request, ScriptedGroup.SHARE, 0, 1, true, Selection.of(KeyRange.ORDINARY)));
+                    new ToGroup.AskExtract(
+                            0, request, ScriptedGroup.SHARE, 0, 1, true, Selection.of(KeyRange.ORDINARY)));
         }
         loop.passMillis(100);
         leader.onApplied(Applier.apply(group.state(), group.state().index() + 1, replica.proposed.remove()));
