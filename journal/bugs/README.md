@@ -163,6 +163,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restore that has finished is told to make a new cluster](a-finished-restore-is-told-to-make-a-new-cluster.md) | none | wrong answer | fixed |
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
+| [A fetch sees half of a commit after a change of leader](a-former-leader-tears-a-fetch.md) | none | wrong answer | fixed |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
 | [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
@@ -230,6 +231,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
 | [A TypeScript index says "none" while it has left out an entry that it cannot read](a-typescript-index-says-none-beside-an-unreadable-entry.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
+| [A unique index takes 5, the decimal 5 and 5.00 as three values](a-unique-index-takes-a-number-thrice.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
 | [A watcher keeps the keys of a range that was dropped](a-watcher-keeps-the-keys-of-a-dropped-range.md) | none | wrong answer | fixed |
@@ -294,6 +296,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`returning` gave a value that the record did not have after the update](returning-gives-a-default-from-before-the-update.md) | a tester | wrong answer | fixed |
 | [Applications see shares while an import or a restore fills them](shares-are-shown-while-they-fill.md) | none | wrong answer | fixed |
 | [Spring's health is up while the copy stands still, and down when one share is lost](spring-health-misjudges-the-view.md) | V5 V6 | wrong answer | fixed |
+| [`status` names as hottest a key that nobody fights over](status-blames-a-key-that-has-one-writer.md) | none | wrong answer | fixed |
 | [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
 | [`status` says for ever that a group is electing, when it has no majority](status-says-that-a-stopped-group-is-electing.md) | none | wrong answer | fixed |
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
@@ -398,6 +401,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A force cannot start a group whose only log is a newcomer's](a-force-cannot-start-from-a-newcomer.md) | none | hang | fixed |
 | [A force whose order misses a replica leaves its group stopped](a-force-that-misses-a-replica.md) | none | hang | fixed |
 | [A deletion that a forced directory has lost is never finished](a-forced-directory-forgets-a-deletion.md) | none | hang | fixed |
+| [A full batch drops a decided commit, and its shares stand still](a-full-batch-drops-a-decided-commit.md) | none | hang | fixed |
 | [A move in a full cluster hangs, and its share cannot be deleted](a-full-cluster-cannot-delete-a-moving-share.md) | none | hang | fixed |
 | [A gateway waits for ever for a share in a group that has lost all trace of it](a-gateway-waits-for-a-group-that-lost-a-share.md) | none | hang | fixed |
 | [A backup of many shares cannot survive the loss of its session](a-large-backup-cannot-reconnect.md) | none | hang | fixed |

@@ -2,6 +2,8 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
+**Found by** a review of the documented limits.
+
 **Cause.** Indexes compared the stored bytes.
 
 **Fix.** `NormalForm` gives each number one form. A decimal equals the double that is printed as it, so 0.1 from TypeScript finds 0.10 from Java. Local indexes follow the same rule.
