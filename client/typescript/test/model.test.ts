@@ -1,3 +1,4 @@
+import { isDeepStrictEqual } from 'node:util';
 import { expect, test } from 'vitest';
 import { type Hawser, MappingError, type ReadContext, type Share, type Transaction } from '../src/index.js';
 import { OUTDATED } from '../src/values/marks.js';
@@ -45,6 +46,31 @@ class Model {
   play({ steps }: Script): void {
     const earlier = new Map(this.slots);
     for (const step of steps) this.#step(step, earlier);
+  }
+
+  /** Says whether the rules refuse a script. For a built record that depends on what the process has met, so it says nothing. */
+  refuses({ isNew, steps }: Script): boolean | undefined {
+    const trial = Object.assign(new Model(), structuredClone({ ...this }));
+    const has = (...actions: Step['action'][]) => steps.some(({ action }) => actions.includes(action));
+    for (const step of steps) {
+      // A map of texts knows no field at all.
+      if (step.action === 'putText' && isBox(trial.slots.get(step.key))) return undefined;
+      trial.#step(step, this.slots);
+    }
+    if (isNew) return false;
+    if (has('put', 'edit', 'takeSize')) return undefined;
+    const kept = trial.#extendedRecords();
+    const keepsAll = this.#extendedRecords().every((record) => {
+      const at = kept.findIndex((other) => isDeepStrictEqual(other, record));
+      return at >= 0 && kept.splice(at, 1);
+    });
+    return keepsAll ? false : has('overwrite', 'update') ? undefined : true;
+  }
+
+  #extendedRecords(): object[] {
+    return [...this.slots.values(), ...this.queue, ...this.list.values()]
+      .filter(isBox)
+      .flatMap((box) => [...('hazmat' in box ? [box] : []), ...('height' in box.size ? [box.size] : [])]);
   }
 
   #step({ action, key, other, box }: Step, earlier: Map<string, Value>): unknown {
@@ -165,11 +191,9 @@ test.for([1, 2, 3, 4])('both clients follow one model, from seed %i', async (see
     const answer = await (inJava
       ? cluster.ask(`play ${share.name} ${JSON.stringify(script)}`)
       : play(hawser, share, script));
-    // A map of texts knows no field at all.
-    const isOld = !isNew || script.steps.some(({ action }) => action === 'putText');
-    const removes = script.steps.some(({ action }) => !['overwrite', 'update', 'swap', 'enqueue'].includes(action));
-    if (answer === 'refused') expect(isOld && removes, `${JSON.stringify(script)} is refused`).toBe(true);
-    else model.play(script);
+    const isRefused = answer === 'refused';
+    expect(isRefused, `the refusal of ${JSON.stringify(script)}`).toBe(model.refuses(script) ?? isRefused);
+    if (!isRefused) model.play(script);
 
     const stored = await hawser.transact((tx) => ({
       slots: share.map('slots').scan(tx),

@@ -220,7 +220,7 @@ test.for(ROWS)(
       resultsOf(owner, `${program}/${first.join('')}/${label}`, path, program, cases);
 
     // What one case meets would change the others, so the older program has met the new fields before all.
-    OUTDATED.add(layoutOf(SHAPE).signature).add(layoutOf(SHAPE.lid).signature);
+    for (const shape of [SHAPE, SHAPE.lid]) OUTDATED.set(layoutOf(shape).signature, { place: '', unknown: '' });
     const [http, ...inThisClient] = await Promise.all([
       resultsBy('http', overHttp),
       ...REACHES.map((reach) => resultsBy(reach, inTypeScript(writer, reach))),
@@ -228,7 +228,11 @@ test.for(ROWS)(
     const expected = inThisClient[0]!;
     // Nothing is written if an older program's one write is refused and its other aborts. The clients differ in which they notice first.
     const mayAbort = ([action]: Write) => /^(addKg|setLid|move|appendToList|replaceInList)$/.test(action);
-    const hasTwoCauses = ({ writes }: Case) => program === 'older' && writes.length > 1 && writes.some(mayAbort);
+    const mayBeRefused = ([action, key]: Write) =>
+      /^(put|setLid|appendToList|replaceInList|enqueue|poll)$/.test(action) ||
+      (/^(putNew|delete|removeFromList)$/.test(action) && key === 'newer');
+    const hasTwoCauses = ({ writes }: Case) =>
+      program === 'older' && writes.length > 1 && writes.some(mayAbort) && writes.some(mayBeRefused);
     const whateverTheCause = (results: typeof expected) =>
       results.map((one, i) =>
         one.ending === 'aborted' && hasTwoCauses(cases[i]!) ? { ...one, ending: 'refused' } : one,
