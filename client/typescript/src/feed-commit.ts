@@ -46,6 +46,9 @@ export interface FeedChange {
   after<V = unknown>(shape?: Shape<V>): V | undefined;
 }
 
+/** The maps in which Java's library and the import keep notes that no application has asked for. */
+const NOTES = ['$keys', '$imports'];
+
 interface Objects {
   readonly share: string;
   readonly stored: Key;
@@ -117,7 +120,7 @@ export class RecordedCommit {
 function toChange({ share, stored, before, after }: Objects): FeedChange | undefined {
   const parts = splitKey(stored);
   const entry = parts && entryOf(parts.kind, parts.rest);
-  if (!entry || (!before && !after)) return undefined;
+  if (!entry || (!before && !after) || NOTES.includes(parts.name)) return undefined;
   const decode = (object: Uint8Array | undefined, shape: unknown): unknown => {
     if (entry.kind === 'counter') return narrowed(countIn(object));
     if (!object) return undefined;

@@ -55,12 +55,17 @@ export class Lease<V> extends Handle {
 
   /** Puts the value, unless the key has an entry that is not this lease's, and tells whether it has. A lease that was lost can be acquired again. */
   tryAcquire(tx: Transaction, value: V): boolean {
+    return this.tryAcquireBy(tx, value, 'put');
+  }
+
+  /** @internal The entry is absent or this lease's own, so `overwrite` drops nothing, and only says that the value is new at every depth. */
+  tryAcquireBy(tx: Transaction, value: V, write: 'put' | 'overwrite'): boolean {
     if (!this.#keeper.isOpen(this.#kept)) throw new TypeError('The lease has been closed.');
     if (!this.isHeld(tx)) {
       if (this.#map.has(tx, this.#key)) return false;
       this.#notes.overwrite(tx, this.#noteKey, { token: this.#token, ttlMs: this.ttlMs });
     }
-    this.#map.put(tx, this.#key, value);
+    this.#map[write](tx, this.#key, value);
     return true;
   }
 

@@ -20,8 +20,7 @@ import type { SharedMap } from './collections/map.js';
 import { keysOf, type Range } from './range.js';
 import type { Share } from './share.js';
 import { keyOfBytes } from './kernel/keys.js';
-import { asNew } from './values/marks.js';
-import { encodeContent, isRecord } from './values/values.js';
+import { encodeContent } from './values/values.js';
 import type { ReadContext } from './view/read-context.js';
 import { LiveQuery } from './watch/live-query.js';
 
@@ -159,7 +158,7 @@ export function usePresence<K, V>(
     const acquire = () => {
       if (!isWanted || hawser.state === 'closed') return;
       hawser
-        .transact((tx) => isWanted && lease.tryAcquire(tx, isRecord(value) ? asNew(value) : value))
+        .transact((tx) => isWanted && lease.tryAcquireBy(tx, value, 'overwrite'))
         // An entry may come and go between two renders. If a render does see it, this effect has ended by then.
         .then(() => isHeld || setTimeout(acquire, LOOK_AGAIN_MS))
         .catch((failure: unknown) => {

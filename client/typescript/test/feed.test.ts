@@ -154,3 +154,14 @@ test('the position after a seek to a snapshot names the last commit before it', 
   resumed.seek(position);
   expect((await untilNow(resumed)).flatMap(shown)).toEqual([['sought', 'counter', '', 1, 2]]);
 });
+
+// journal/bugs/a-note-stops-a-feeds-consumer.md
+test.for(['$keys', '$imports'])("a consumer is not given the library's notes in %s", async (notes) => {
+  const hawser = await cluster.connect();
+  const share = await hawser.create(`noted/${notes.slice(1)}`);
+  await hawser.transact((tx) => [notes, '$own', 'slots'].forEach((name) => share.map(name).put(tx, 'a', name)));
+
+  const commits = await untilNow(await hawser.createFeed(notes.slice(1), share.name));
+
+  expect(commits.flatMap(({ changes }) => changes.map((change) => change.after()))).toEqual(['$own', 'slots']);
+});

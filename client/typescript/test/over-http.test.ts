@@ -285,7 +285,9 @@ test.for<[string, Record<string, unknown>, object[], number]>([
   ['a delete knows all', { a: A }, [remove('a', { knows: ['id', 'hazard'] })], 200],
   ['a box is discarded', { a: A }, [{ op: 'discard', key: 'a' }], 200],
   ['a plain value is deleted', { a: [1, 'two'] }, [remove('a')], 200],
-  ['a null is dropped', { a: { id: 'A', hazard: null } }, [set('a', OLD_A)], 200],
+  // journal/bugs/an-http-put-drops-a-stored-null.md
+  ['a null is dropped', { a: { id: 'A', hazard: null } }, [set('a', OLD_A)], 400],
+  ['a known null is dropped', { a: { id: 'A', hazard: null } }, [{ ...set('a', OLD_A), knows: ['hazard'] }], 200],
   ['a box moves', { a: A }, [remove('a'), set('b', A)], 200],
   ['a box moves to a queue', { a: A }, [remove('a'), { kind: 'queue', value: A }], 200],
   ['boxes move along', { a: A, b: B }, [remove('a'), set('b', A), set('c', B)], 200],

@@ -33,3 +33,19 @@ test('a presence that has come and gone between two renders is taken back', asyn
 
   await expect.poll(() => isHeld, { timeout: 20_000 }).toBe(true);
 });
+
+// journal/bugs/a-forgotten-tab-loses-its-presence.md
+test("a page shows its presence after it has met a newer page's fields, at any depth", async () => {
+  const hawser = await cluster.connect();
+  const anyones = (await hawser.create('versions')).map('planners');
+  const planners = anyones.withShape({ name: 'string', cursor: { bay: 'integer' } });
+  const newer = { name: 'Ada', colour: 'red', cursor: { bay: 1, tier: 2 } };
+  await hawser.transact((tx) => anyones.withShape('any').put(tx, 'desk-1', newer));
+  expect(planners.get(hawser.snapshot(), 'desk-1')).toMatchObject(newer);
+
+  await mount(() => (usePresence(hawser, planners, 'desk-2', { name: 'Bo', cursor: { bay: 3 } }), null));
+
+  await expect
+    .poll(() => anyones.get(hawser.snapshot(), 'desk-2'), { timeout: 20_000 })
+    .toEqual({ name: 'Bo', cursor: { bay: 3 } });
+});

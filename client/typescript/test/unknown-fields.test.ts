@@ -429,3 +429,14 @@ test('a record where the shape has a scalar is removed only on purpose', () => {
 
   expect(stored()).toEqual({});
 });
+
+test('the refusal of a built record names where its shape has met the field, which may be another collection', async () => {
+  const hawser = await cluster.connect();
+  const share = await hawser.create('namesakes');
+  await hawser.transact((tx) => share.map('boxes').withShape('any').put(tx, 'a', explosive(light)));
+  share.map('boxes').withShape(CARGO).get(hawser.snapshot(), 'a');
+
+  const weighing = hawser.transact((tx) => share.map('scales').withShape({ kg: 'integer' }).put(tx, 'b', heavy));
+
+  await expect(weighing).rejects.toMatchObject(refusal("'hazard' in namesakes:boxes/a"));
+});

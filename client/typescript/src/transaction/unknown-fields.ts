@@ -1,6 +1,7 @@
 import { type Fields, readFields } from '../kernel/fields.js';
 import { bytesOfKey, type Key, sameBytes, textOfKey } from '../kernel/keys.js';
 import { entryOf } from '../kernel/maps.js';
+import { describeKey } from '../values/collection-keys.js';
 import { knownFieldsOf } from '../values/known-fields.js';
 import { isNew, markOf, meetRecord, type Origin, OUTDATED, type PlainRecord, placeOf } from '../values/marks.js';
 import { valueIn } from '../values/objects.js';
@@ -74,18 +75,19 @@ export class UnknownFields {
     const built = [...this.#built].find(([signature]) => OUTDATED.has(signature))?.[1];
     this.mustRunAgain = built !== undefined && OUTDATED.size !== this.#outdatedBefore;
     if (lost) {
-      const names = [...readFields(bytesOfKey(lost[1].unknown)).keys()].map((name) => `'${textOfKey(name)}'`);
       throw refusalAt(
         lost[0],
-        `It would lose ${names.join(', ')}, which the shape lacks. If a newer program has stored that, reload or upgrade this one. ` +
+        `It would lose ${unknownIn(lost[1])}, which the shape lacks. If a newer program has stored that, reload or upgrade this one. ` +
           'Otherwise store the record that you read again, or a spread of it, or use update or moveTo. To drop it, use overwrite or discard.',
       );
     }
     if (built) {
+      const met = OUTDATED.get(built[1].layout!.signature)!;
+      const place = met.place.replace(/\0(.*)/s, (_, key: Key) => `:${describeKey(key)}`);
       throw refusalAt(
         built[0],
-        `This process has met a record with fields that the shape${whereIs(built[1])} lacks, and a copy that you built or cloned would lose them. ` +
-          'If a newer program has stored them, reload or upgrade this one. Otherwise read the record again, and change or spread that. ' +
+        `This process has met ${unknownIn(met)} in ${place || 'a guarded record'}, which the shape${whereIs(built[1])} lacks, and a copy that you built or cloned would lose that. ` +
+          'If a newer program has stored it, reload or upgrade this one. Otherwise read the record again, and change or spread that. ' +
           'If it is a new thing, use asNew or overwrite.',
       );
     }
@@ -160,6 +162,9 @@ export function missingShape(site: Site, values: readonly Uint8Array[]): Error {
       "your program knows. 'any' turns off the checks that keep other programs' fields.",
   );
 }
+
+const unknownIn = ({ unknown }: Pick<Origin, 'unknown'>): string =>
+  Array.from(readFields(bytesOfKey(unknown)).keys(), (name) => `'${textOfKey(name)}'`).join(', ');
 
 const whereIs = ({ path }: Position): string => (path === '' ? '' : ` at '${textOfKey(path)}'`);
 

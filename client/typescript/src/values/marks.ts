@@ -32,8 +32,8 @@ const PLAIN: Mark = Object.freeze({ forms: NO_FORMS });
 
 export type PlainRecord = Record<string, unknown> & { readonly [READ]?: Mark; readonly [NEW]?: true };
 
-/** The signatures of the outdated shapes: those of which this process has met a record with unknown fields. It only grows. */
-export const OUTDATED = new Set<string | undefined>();
+/** By the signature of each outdated shape, the first record with unknown fields that this process has met of it. It only grows. */
+export const OUTDATED = new Map<string | undefined, Omit<Origin, 'record'>>();
 
 export const markOf = (record: PlainRecord): Mark | undefined => record[READ];
 export const isNew = (value: object): boolean => (value as PlainRecord)[NEW] === true;
@@ -43,8 +43,9 @@ export const placeOf = (share: string, key: Key): string => `${share}\0${key}`;
 export function meetRecord(fields: Fields, layout: Layout | undefined, place: string): Origin | undefined {
   const unknown = new Map([...fields].filter(([name]) => !layout?.fields?.has(name)));
   if (unknown.size === 0) return undefined;
-  if (layout?.fields) OUTDATED.add(layout.signature);
-  return Object.freeze({ place, record: keyOfBytes(writeFields(fields)), unknown: keyOfBytes(writeFields(unknown)) });
+  const met = { place, unknown: keyOfBytes(writeFields(unknown)) };
+  if (layout?.fields && !OUTDATED.has(layout.signature)) OUTDATED.set(layout.signature, met);
+  return Object.freeze({ ...met, record: keyOfBytes(writeFields(fields)) });
 }
 
 /**

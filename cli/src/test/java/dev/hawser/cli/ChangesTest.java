@@ -56,17 +56,14 @@ class ChangesTest {
         }
         SharedMap<Site, Integer> sites = writer.create("keys").map("sites", Site.class, Integer.class);
         writer.run(tx -> keys.forEach(key -> sites.put(tx, key, 1)));
-        JsonNode noteOfNames = JSON.valueToTree("sites/map/SSI");
 
         List.of("plain", "typed", "http").forEach(consumer -> writer.createFeed(consumer, "keys"));
-        assertThat(keysIn(changes("plain", "keys").succeeded()).size()).isEqualTo(keys.size() + 1);
+        assertThat(keysIn(changes("plain", "keys").succeeded()).size()).isEqualTo(keys.size());
         String typed = changes("typed", "keys", "--typed").succeeded();
         assertThat(keysIn(typed))
-                .isEqualTo(Stream.concat(
-                                Stream.of(noteOfNames),
-                                keys.stream()
+                .isEqualTo(keys.stream()
                                         .<JsonNode>map(key ->
-                                                JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate))))
+                                                JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate)))
                         .collect(Collectors.toSet()));
         try (Stream<String> events = get("feed?consumer=http&pattern=keys").body()) {
             assertThat(events.filter(line -> line.startsWith("data: ")).findFirst())

@@ -3,6 +3,7 @@ package dev.hawser.cli.transfer;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.Notes;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.ListedShare;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param next in a share that is in use, the key from which an unfinished import goes on
  */
 public record LoadNote(State state, long run, long filler, Key next) {
-    static final String MAP = "$imports";
+    static final String MAP = Notes.OF_IMPORTS;
 
     private static final CollectionKey NOTES = CollectionKey.of(MAP, CollectionKind.STRING_MAP);
     private static final String STATE = "loadState";

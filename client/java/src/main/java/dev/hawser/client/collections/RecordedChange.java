@@ -2,6 +2,7 @@ package dev.hawser.client.collections;
 
 import dev.hawser.FeedChange;
 import dev.hawser.client.mapping.ObjectMapper;
+import dev.hawser.client.raw.Notes;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -24,9 +25,10 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
         return new RecordedChange(share, owner, stored, was, later.is);
     }
 
-    /** An object may have come and gone within the commit. And a list keeps its order twice, of which one side is enough. */
+    /** An object may have come and gone within the commit, or be one of Hawser's own notes. And a list keeps its order twice, of which one side is enough. */
     public boolean saysNothing() {
         return (was == null && is == null)
+                || Notes.areIn(owner.name())
                 || (owner.kind() == CollectionKind.LIST
                         && new ListOrder(owner.prefix()).positions().contains(stored));
     }

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * entries. The first write of an entry therefore leaves a note of the names in the share, and every use compares them. Any thread may use this.
  */
 public final class KeyNames {
-    private static final CollectionKey NOTES = CollectionKey.of("$keys", CollectionKind.STRING_MAP);
+    private static final CollectionKey NOTES = CollectionKey.of(Notes.OF_KEYS, CollectionKind.STRING_MAP);
     private static final String SEPARATOR = ", ";
 
     public static final KeyRange KEYS = NOTES.range();

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the fields of a stored object that its successor lacks, and that the write does not know. A null holds nothing to lose. */
+/** Finds the fields of a stored object that its successor lacks, and that the write does not know. A stored null counts, since its reader may give a missing field a default. */
 final class LostFields {
     private static final Slice NOTHING = Slice.of(Fields.NONE);
     private static final Comparator<Slice> BY_BYTES = (a, b) -> Arrays.compareUnsigned(
@@ -71,7 +71,7 @@ final class LostFields {
             boolean isKept = freshName != null && Values.same(freshName, name);
             String text = Values.text(name);
             path.add(text);
-            if (!isKept && !known.has(text) && !Tag.NULL.marks(value) && !lost.contains(path)) {
+            if (!isKept && !known.has(text) && !lost.contains(path)) {
                 lost.add(List.copyOf(path));
             }
             inValue(value, isKept ? freshValue : NOTHING, known.inside(text), depth);

@@ -1,0 +1,14 @@
+package dev.hawser.client.raw;
+
+/** Names the maps of a share in which Hawser keeps notes for itself. */
+public final class Notes {
+    public static final String OF_KEYS = "$keys";
+    public static final String OF_IMPORTS = "$imports";
+
+    private Notes() {}
+
+    /** No application has asked for these entries, so a consumer that reads every change as one of its own types must not be given them. */
+    public static boolean areIn(String collection) {
+        return collection.equals(OF_KEYS) || collection.equals(OF_IMPORTS);
+    }
+}
