@@ -62,8 +62,7 @@ class ChangesTest {
         String typed = changes("typed", "keys", "--typed").succeeded();
         assertThat(keysIn(typed))
                 .isEqualTo(keys.stream()
-                                        .<JsonNode>map(key ->
-                                                JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate)))
+                        .<JsonNode>map(key -> JSON.valueToTree(List.<Object>of(key.customer, key.town, key.gate)))
                         .collect(Collectors.toSet()));
         try (Stream<String> events = get("feed?consumer=http&pattern=keys").body()) {
             assertThat(events.filter(line -> line.startsWith("data: ")).findFirst())
