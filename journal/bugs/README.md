@@ -89,6 +89,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An old Java program's change to an element of a nested set is dropped, if the element's `equals` goes by its id](an-element-with-its-own-equals-is-not-written.md) | none | lost data | fixed |
 | [An error in a frame leaves the copies half changed, in TypeScript](an-error-in-a-frame-in-typescript.md) | C2 | lost data | fixed |
 | [An HTTP commit drops a field that another of its entries also has](an-http-batch-drops-a-field-that-a-neighbour-has.md) | none | lost data | fixed |
+| [A write over HTTP drops a stored null that its program does not know](an-http-put-drops-a-stored-null.md) | none | lost data | fixed |
 | [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
@@ -473,6 +474,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | not reproduced |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
+| [A forgotten tab cannot show a presence that nests a record](a-forgotten-tab-loses-its-presence.md) | none | broken promise | fixed |
 | [A drained store's old files make readers start before a hole](a-former-holder-breaks-history-and-new-consumers.md) | none | broken promise | fixed |
 | [A full cluster cannot use the empty stores that it is given](a-full-cluster-cannot-use-empty-stores.md) | none | broken promise | fixed |
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
@@ -506,6 +508,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One key with a new enum constant made a whole map unusable for the old release](a-new-enum-constant-in-a-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [A lease whose holder dies just after the acquire lasts up to 10 s too long](a-new-lease-outlives-its-dead-holder.md) | none | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
+| [A note of the library stops a feed's consumer for good](a-note-stops-a-feeds-consumer.md) | none | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
