@@ -71,10 +71,12 @@ test('a sample is taken from behind a key in doubt', async () => {
   const [doubtful, next] = [putSlot('A', 'red'), putSlot('B', 'blue')];
   const objects = new Writer();
   writeWrite(objects, next);
-  const fetch = async ({ selection }: Need) =>
-    selection.from <= doubtful.key
-      ? { range: { ...selection, to: doubtful.key }, objects: new Uint8Array() }
-      : { range: selection, objects: objects.finish() };
+  const fetch = async ({ selection }: Need) => ({
+    extract:
+      selection.from <= doubtful.key
+        ? { range: { ...selection, to: doubtful.key }, objects: new Uint8Array() }
+        : { range: selection, objects: objects.finish() },
+  });
   const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
   const [glimpses, need] = [new Glimpses(0), { share: new ShareIdentity('yard', 0, true), selection }];
 
@@ -87,8 +89,10 @@ test('or from before the doubt, if the map has no other key', async () => {
   const [doubtful, objects] = [putSlot('A', 'red'), new Writer()];
   writeWrite(objects, doubtful);
   const fetch = async ({ selection }: Need, _time: number, latest: boolean) => ({
-    range: selection.from < doubtful.key ? { ...selection, to: doubtful.key } : selection,
-    objects: selection.from === doubtful.key && !latest ? objects.finish() : new Uint8Array(),
+    extract: {
+      range: selection.from < doubtful.key ? { ...selection, to: doubtful.key } : selection,
+      objects: selection.from === doubtful.key && !latest ? objects.finish() : new Uint8Array(),
+    },
   });
   const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
   const [glimpses, need] = [new Glimpses(0), { share: new ShareIdentity('yard', 0, true), selection }];

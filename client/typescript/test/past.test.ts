@@ -14,7 +14,7 @@ function scripted(found: object, records: Uint8Array = new Uint8Array()) {
       return { kind: 'present', history: 1n, latest: 900, shares: [], timeOfDayMicros: 200_000_000n };
     readAfter.push(question.after!.commit);
     const through = { commit: endOfTime(900), part: LAST_PART };
-    return { kind: 'feedPage', through, names: new Map(), records };
+    return { kind: 'feedPage', page: { through, names: new Map(), records } };
   };
   return { past: new Past({ ask } as unknown as Requests, 1000, 'yard/*', Symbol()), readAfter };
 }
