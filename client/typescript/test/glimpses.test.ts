@@ -60,7 +60,7 @@ test.each([1, 5, 29])('each of many blind puts sees what it replaces, if their k
 test('a glimpse waits until its group has reached the snapshot', async () => {
   const selection = { ...withPrefix('slots\x01'), limit: 1, backwards: false };
   const need = { share: new ShareIdentity('yard', 0, true), selection };
-  const fetch = vi.fn(async () => ({ range: selection, objects: new Uint8Array() }));
+  const fetch = vi.fn(async () => ({ extract: { range: selection, objects: new Uint8Array() } }));
 
   await new Glimpses(42).fetch({ fetch } as unknown as Fetcher, [need], Infinity);
 
