@@ -1,5 +1,6 @@
 package dev.hawser.cli.transfer;
 
+import dev.hawser.client.raw.KeyNames;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
@@ -42,6 +43,11 @@ final class Conflicts {
     /** Tells the same of an entry of a map. An equal value under a lease is not the same, as it goes when that ends. */
     boolean isEntryToWrite(String share, Change.Put put, Function<Key, byte @Nullable []> held) {
         byte[] there = held.apply(put.key());
+        if (there != null && KeyNames.KEYS.contains(put.key())) {
+            // Neither note could be right for both, unless the parts have only been renamed.
+            KeyOrders.require(share, put.key(), there, KeyNames.namesIn(put.object()));
+            return false;
+        }
         Key note = Arrays.equals(there, put.object()) ? LeaseNote.keyFor(put.key()) : null;
         return (note != null && held.apply(note) != null)
                 ? mayOverwrite(share, put.key())

@@ -165,7 +165,8 @@ final class CsvEntries implements EntrySource {
                 .toList();
     }
 
-    List<String> keyNames() {
+    @Override
+    public List<String> keyNames() {
         return destination.key();
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.cli.transfer;
 
 import dev.hawser.server.json.JsonEntry;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -15,6 +16,11 @@ interface EntrySource {
     record Line(long number, int length, Supplier<JsonEntry> entry) {}
 
     void forEach(Consumer<Line> action) throws IOException;
+
+    /** Returns the names of the columns that make each key. An export has none. */
+    default List<String> keyNames() {
+        return List.of();
+    }
 
     /** Says how it reads the file, so that the user can see a wrong choice. An export leaves no choice. */
     default void addTo(Plan plan) {}

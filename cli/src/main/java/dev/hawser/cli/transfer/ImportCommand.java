@@ -118,6 +118,7 @@ public final class ImportCommand extends PrintingCommand {
                 throw new IllegalArgumentException(file.name() + " has nothing to import.");
             }
             var importer = new Importer(hawser, staged, again);
+            KeyOrders.require(source.keyNames(), staged.spool(), hawser, importer.generations());
             if (source instanceof CsvEntries table
                     && table.agreeWith(HeldTypes.find(
                             table.inferredFields(),

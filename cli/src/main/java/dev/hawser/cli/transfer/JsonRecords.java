@@ -141,4 +141,9 @@ final class JsonRecords implements EntrySource {
         destination.addTo(plan);
         typed.values().forEach(column -> column.addTo(plan));
     }
+
+    @Override
+    public List<String> keyNames() {
+        return destination.key();
+    }
 }

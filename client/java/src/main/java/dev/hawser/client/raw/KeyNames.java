@@ -42,8 +42,19 @@ public final class KeyNames {
         String types = form.parts().stream()
                 .map(part -> part.stored.name().substring(0, 1))
                 .collect(Collectors.joining());
-        key = NOTES.keyOf(collection.name() + (collection.kind().isSet() ? "/set/" : "/map/") + types);
+        key = NOTES.keyOf(startOfNotes(collection) + types);
         ownNote = Fields.of(String.join(SEPARATOR, names), Values.ofBoolean(true));
+    }
+
+    private static String startOfNotes(CollectionKey collection) {
+        return collection.name() + (collection.kind().isSet() ? "/set/" : "/map/");
+    }
+
+    /** Tells whether the note under a key is about the collection's keys of so many parts. */
+    public static boolean isNoteOf(Key note, CollectionKey collection, int parts) {
+        String text = NOTES.textOf(note);
+        String start = startOfNotes(collection);
+        return text.startsWith(start) && text.length() == start.length() + parts;
     }
 
     /** Throws if the note has one of the names in another place. Returns whether there is a note. */
@@ -55,7 +66,7 @@ public final class KeyNames {
         }
         share.load(Selection.of(key));
         byte[] note = writer == null ? share.base().contents().get(key) : writer.peek(key);
-        if (note != null && !Arrays.equals(note, ownNote) && isReordered(namesIn(note))) {
+        if (note != null && !Arrays.equals(note, ownNote) && isReordered(names, namesIn(note))) {
             if (writer != null) {
                 writer.restOn(key);
             }
@@ -83,11 +94,11 @@ public final class KeyNames {
     }
 
     /** A name that only one of the two has is a renamed component, which changes no key. */
-    private boolean isReordered(List<String> noted) {
+    public static boolean isReordered(List<String> names, List<String> noted) {
         return names.stream().anyMatch(name -> noted.contains(name) && noted.indexOf(name) != names.indexOf(name));
     }
 
-    private static List<String> namesIn(byte[] note) {
+    public static List<String> namesIn(byte[] note) {
         return note.length == 0
                 ? List.of()
                 : List.of(Values.text(new ByteReader(note).readSlice()).split(SEPARATOR, -1));
