@@ -257,6 +257,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
 | [An import gives a lease back to a holder that was fenced](an-import-revives-an-ended-lease.md) | none | wrong answer | fixed |
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
+| [An import with a key's columns in another order fills other slots](an-import-swaps-the-parts-of-a-key.md) | 61 | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
 | [A local index said that a container was nowhere if it could not read it](an-index-overlooks-unreadable-objects.md) | 61 | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
