@@ -146,6 +146,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Checking** | |
 | [simulation](simulation.md) | What did the simulation find, and can it fail? |
 | [a-quicker-build](a-quicker-build.md) | Why did the build take half an hour? |
+| [one-queue-of-tests](one-queue-of-tests.md) | How does CI go from twenty minutes to six, with no test dropped? |
 | [one-log-traps](one-log-traps.md) | Is each mistake that the one log invites caught? |
 | [cost-of-the-fixes-0.5.0](cost-of-the-fixes-0.5.0.md) | What do the fixes after 0.4.0 cost in speed? |
 | [sweep-0.4.0](sweep-0.4.0.md) | What did the last seeds before 0.4.0 find, and what do they cost? |

@@ -42,7 +42,7 @@ public final class Suite {
         boolean records = List.of(arguments).equals(List.of("--record"));
         // A test of real servers keeps several cores busy.
         int workers =
-                Integer.getInteger("workers", Math.max(2, Runtime.getRuntime().availableProcessors() * 3 / 4));
+                Integer.getInteger("workers", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         var suite = new Suite(Path.of("").toAbsolutePath(), workers, System.out);
         boolean isGreen = suite.run(Pattern.compile(records ? "" : String.join("|", arguments)), Times.read(TIMES));
         if (records) {
