@@ -84,6 +84,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | **Speed on one machine** | |
 | [baseline](baseline.md) | How fast was the first whole version, and those that followed? |
 | [performance-0.2.0](performance-0.2.0.md) | How fast was version 0.2.0? |
+| [performance-0.4.0](performance-0.4.0.md) | How fast was version 0.4.0, beside earlier releases, under faults and on 500 machines? |
 | [peers](peers.md) | How fast are PostgreSQL and Valkey when an expert sets them up, and why did we think that we were ahead? |
 | [roofline](roofline/README.md) | What do a commit and its fan-out cost in a prototype that does nothing else? |
 | [one-log](one-log/README.md) | Why should one log carry a whole port, and what must change before it can? |

@@ -2,7 +2,7 @@
 
 ## Mended since the first audit
 
-The [journal](bugs/README.md) has a page for each of these bugs, and another page lists [those that are still open](../README.md#known-issues).
+The [journal](bugs/README.md) has a page for each of these bugs, and another page lists [those that are still open](../docs/known-issues.md).
 
 ## Replicas and their disks
 

@@ -1,7 +1,7 @@
 # Bugs
 
 One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
-A bug that is open has a test that is expected to fail and names its page, and a line among the [known issues](../../README.md#known-issues). `index.py` writes both that list and this one.
+A bug that is open has a test that is expected to fail and names its page, and a line among the [known issues](../../docs/known-issues.md). `index.py` writes that list, the five worst in the README, and this one.
 
 | Bug | Reports | Harm | State |
 |---|---|---|---|
