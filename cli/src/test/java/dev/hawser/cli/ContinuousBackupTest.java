@@ -293,10 +293,6 @@ class ContinuousBackupTest {
             cluster.startServer(1);
             long baseTime = BackupFile.verify(folder.resolve("00000001.backup")).time();
             await(() -> put(cluster, "instead") > baseTime);
-            String refusal = hawser("backup", "--follow", "-c", cluster.addresses(), folder)
-                    .failed();
-            assertThat(refusal).as("the rollback has lost the consumer too").contains("hawser consumers --create ");
-            cluster.connect().createFeed(refusal.replaceAll("(?s).*--create (\\S+).*", "$1"), "*", Feed.Start.NOW);
             following(cluster, () -> await(() -> Files.exists(folder.resolve("00000002.log"))));
 
             restoreAndReopen(cluster.addresses(), folder, "--shares", "yard", "--as", "copy");

@@ -81,12 +81,6 @@ class RecoverTest {
 
     /** One of them has had the lost commits, and the other must not take what has survived for the whole history. */
     private void assertThatBackupsGoOn() throws InterruptedException {
-        String refusal = hawser("backup", "--follow", "-c", cluster.addresses(), folder.resolve("absent"))
-                .failed();
-        assertThat(refusal).as("a folder that is not new creates no consumer").contains("hawser consumers --create ");
-        String consumer = refusal.replaceAll("(?s).*--create (\\S+).*", "$1");
-        hawser("consumers", "-c", cluster.addresses(), "--create", consumer, "*", "--from-now")
-                .succeeded();
         stop(follow("absent"));
         assertThat(folder.resolve("absent/00000002.backup"))
                 .as("a base comes before any new log")

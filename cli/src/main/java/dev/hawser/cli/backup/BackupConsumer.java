@@ -33,15 +33,14 @@ final class BackupConsumer {
 
     private @Nullable CompletableFuture<?> removalOfFormer;
 
-    /** Creates the consumer only for a folder that has no base yet. */
+    /** Creates the consumer if it is missing. That hides no gap, as the backup reads from the position in its folder. */
     BackupConsumer(Feeds feeds, BackupFolder folder) throws IOException {
         this.feeds = feeds;
         String path = folder.path().toRealPath().toString();
         // A copy of the folder has its id, and a folder on another machine may have its path.
         name = PREFIX + HexFormat.of().toHexDigits((path + folder.id()).hashCode());
         formerName = FORMER_PREFIX + HexFormat.of().toHexDigits(path.hashCode());
-        feed = Futures.await(
-                folder.bases().isEmpty() ? feeds.openOrCreate(name, "*", Feed.Start.NOW) : feeds.open(name, "*"));
+        feed = Futures.await(feeds.openOrCreate(name, "*", Feed.Start.NOW));
         openedAt = Futures.await(feeds.present("*", ToGateway.AskPresent.TIMES_ONLY))
                 .earliest();
     }
