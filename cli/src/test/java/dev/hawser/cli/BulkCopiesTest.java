@@ -5,6 +5,8 @@ import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
+import dev.hawser.client.HawserClient;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.Lease;
 import dev.hawser.Ref;
 import dev.hawser.Share;
@@ -363,10 +365,11 @@ class BulkCopiesTest {
         refer("slow/b", "early", "call/early");
         refer("slow/b", "late", "call/late");
         hawser.delete("call/early", hawser.locate("call/early").id());
+        int late = hawser.locate("call/late").id();
         var pipe = new StringWriter() {
             @Override
             public void flush() {
-                hawser.delete("call/late", hawser.locate("call/late").id());
+                hawser.delete("call/late", late);
             }
         };
 
@@ -375,6 +378,7 @@ class BulkCopiesTest {
                 .execute("export", "-c", CLUSTER.addresses(), "slow/*");
 
         assertThat(exitStatus).isZero();
+        assertThat(hawser.list("call/late")).isEmpty();
         assertThat(pipe.toString().lines().filter(line -> line.contains("deleted")))
                 .singleElement()
                 .asString()
@@ -434,8 +438,8 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         try (var other = TestCluster.start(ClusterPlan.servers(3).replicas(1).groups(3))) {
             Hawser there = other.connect();
-            hawser("restore", "-c", other.addresses(), backup, "--shares", "lone")
-                    .succeeded();
+            ((HawserClient) there).fillAs(Filling.BY_A_RESTORE);
+            there.create("lone");
             hawser("move", "-c", other.addresses(), "lone", 1).succeeded();
             var groups =
                     Json.read(there.admin("status", "{}"), ClusterStatus.class).groups();
