@@ -27,7 +27,7 @@ The number stands for the file, so another file cannot open a share that the fir
 
 A share is closed only at its creation. So a gateway with an old directory either does not know the share, and asks, or refuses too much. Nothing has to be pushed to gateways or awaited, and no session has a copy to take away. The refusal is `UNAVAILABLE`, which clients of 0.5.0 already wait out.
 
-The share also has a note in `$imports`, since a backup is cut in the history and not in the directory. A whole restore closes the shares whose notes say so. A backup whose moment lies between a share's creation and its first note restores it empty and open. That is one commit's time for each 256 shares.
+The share also has a note in `$imports`, since a backup is cut in the history and not in the directory. A whole restore closes the shares whose notes say so. A backup whose moment lies between a share's creation and its first note [restores it empty and open](bugs/a-backup-before-a-closed-shares-first-note.md). That is one commit's time for each 256 shares.
 
 ## Shares that are in use
 
@@ -45,7 +45,7 @@ Once the share is open, its commits are history like any others. A mirror replay
 
 ## Running again
 
-The note's key is a digest of the file's objects, so another name or other line ends change nothing. It is taken before columns adapt to the cluster's types, which may differ between two runs. A file with one more row is another file, and does bring back what was deleted.
+The note's key is a digest of the file's objects, so another name or other line ends change nothing. It is taken before columns adapt to the cluster's types, which may differ between two runs. A file with one changed row is another file, which [a second rule](bugs/a-corrected-file-revives-entries.md) catches.
 
 `--again` first only ignored finished notes. A crash then left shares that were finished in the first run and in the second, which nobody could tell apart. So notes count their runs.
 

@@ -39,8 +39,7 @@ Commons CSV still cuts the cells. It reads `\\N` as `\N`, and so as null, which 
 
 ## What the file alone cannot tell
 
-- A table of nothing but text, with no `\N` and no header, loses its first row to the header. The plan shows that row as the columns' names.
-- MySQL's CSV with a header and no null, whose only escapes are doubled backslashes, keeps them doubled.
+`Ada,Ulm` above `Bea,Bonn` differs from `Name,City` above it only in the meaning of its words. To refuse both would refuse an ordinary spreadsheet, so the first row is taken for the header, and the plan says that this is assumed. [Two other cases](bugs/two-tables-that-were-still-misread.md) that were listed here show a sign, and are refused.
 
 ## Other ways to save a file
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Hawser;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Range;
 import dev.hawser.Share;
@@ -34,6 +36,8 @@ class ClosedSharesTest {
     private static final int BOXES = 12;
 
     record Box(int number, String padding) {}
+
+    record Slot(String box) {}
 
     private final TestCluster cluster = TestCluster.start(1);
     private final Hawser hawser = cluster.connect();
@@ -157,6 +161,17 @@ class ClosedSharesTest {
         assertThat(closedInARestoredCluster("reopened")).isEmpty();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-backup-before-a-closed-shares-first-note.md",
+            withExceptions = AssertionError.class)
+    void aShareThatHasNoNoteYetIsRestoredClosed() {
+        ((HawserClient) hawser).fillAs(Filling.BY_A_RESTORE);
+        hawser.create("yard/new");
+
+        assertThat(closedInARestoredCluster("early")).containsExactly("yard/new");
+    }
+
     private List<String> closedInARestoredCluster(String name) {
         run("backup", backup.resolveSibling(name)).succeeded();
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
@@ -177,6 +192,32 @@ class ClosedSharesTest {
         run("reopen", "yard").succeeded();
 
         assertThat(run("import", lines).failed()).contains("--again");
+    }
+
+    @Test
+    void aFileWithOneChangedRowPutsNoMovedBoxBack() throws Exception {
+        Path table = lines.resolveSibling("slots.csv");
+        Files.writeString(table, "share,key,box\nyard,A1,MSKU1\nyard,A2,MSKU2\n");
+        run("import", table).succeeded();
+        Files.writeString(table, "share,key,box\nyard,A1,MSKU1\nyard,A2,MSKU3\n");
+        run("import", table, "--overwrite").succeeded();
+        SharedMap<String, Slot> slots = hawser.open("yard").map("slots", Slot.class);
+        hawser.run(tx -> {
+            slots.delete(tx, "A1");
+            slots.put(tx, "B1", new Slot("MSKU1"));
+        });
+
+        Files.writeString(table, "share,key,box\nyard,A1,MSKU1\nyard,A2,MSKU4\n");
+        assertThat(run("import", table, "--overwrite").failed()).contains("slots/A1", "--again");
+        Files.writeString(table, "share,key,box\nyard,C1,MSKU5\n");
+        run("import", table).succeeded();
+
+        assertThat(hawser.<List<Slot>>transact(tx -> List.copyOf(slots.values(tx))))
+                .map(Slot::box)
+                .containsExactly("MSKU3", "MSKU1", "MSKU5");
+        Files.writeString(table, "share,key,box\nyard,C1,MSKU5\nother,C2,MSKU6\n");
+        assertThat(run("import", table).failed()).contains("the share other");
+        run("import", table, "--again").succeeded();
     }
 
     @Test

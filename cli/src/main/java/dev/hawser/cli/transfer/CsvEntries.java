@@ -57,7 +57,7 @@ final class CsvEntries implements EntrySource {
         DecimalMark given = options.decimalMark == null ? null : DecimalMark.of(options.decimalMark);
         mark = CsvColumn.decide(used, file, given, table.dialect());
         if (expected.isEmpty() && used.stream().allMatch(CsvColumn::isText)) {
-            table.refuseDoubtfulDump();
+            table.refuseDoubtfulText();
         }
     }
 

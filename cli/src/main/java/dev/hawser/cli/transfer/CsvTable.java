@@ -78,6 +78,9 @@ final class CsvTable {
     /** The columns' names, if they are not the header's. Columns without one are then left out. */
     private @Nullable List<String> chosenNames;
 
+    /** Nothing but its place says that the header is not an entry. */
+    private boolean isHeaderAssumed;
+
     /** The lines that repeat the header or a title, as far as they have been read. */
     private final Set<Long> repeats = new TreeSet<>();
 
@@ -221,14 +224,31 @@ final class CsvTable {
         return dialect;
     }
 
-    /** Throws if a table of nothing but text may have no header. Databases write none unless they are asked to. */
-    void refuseDoubtfulDump() {
-        if (!isHeaderGiven && dialect.isOfADump()) {
+    /** Throws if a table of nothing but text shows a sign of having no header. Databases write none unless they are asked to. */
+    void refuseDoubtfulText() {
+        if (!isHeaderGiven && (dialect.isOfADump() || firstRows.stream().anyMatch(this::resemblesHeader))) {
             throw file.badLine(
                     header.line,
-                    "this may be the header, or the first row of a dump. Give --header %d, or name the columns with --columns"
+                    "this may be the header, or the first row of a table without one. Give --header %d, or name the columns with --columns"
                             .formatted(header.line));
         }
+        isHeaderAssumed = !isHeaderGiven;
+    }
+
+    /** Tells whether an entry has a name of the header in that name's column, or a code of the same form. */
+    private boolean resemblesHeader(Row row) {
+        List<String> names = header.names();
+        List<String> cells = row.names();
+        return !cells.equals(names)
+                && IntStream.range(0, Math.min(names.size(), cells.size()))
+                        .anyMatch(i -> !names.get(i).isEmpty() && formOf(names.get(i)).equals(formOf(cells.get(i))));
+    }
+
+    /** Codes such as A-12 and B-7 have one form. Each word has its own. */
+    private static String formOf(String cell) {
+        return cell.chars().anyMatch(Character::isDigit)
+                ? cell.replaceAll("\\p{L}", "a").replaceAll("\\d+", "9")
+                : cell;
     }
 
     /** Throws if the titles could be the first rows of a table of one column. */
@@ -277,6 +297,10 @@ final class CsvTable {
                 .forEach(title ->
                         plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
         repeats.forEach(line -> plan.note("Line %d is left out, as it repeats the header or a title.".formatted(line)));
+        if (isHeaderAssumed) {
+            plan.note("Line %d is assumed to be the header, and is not imported: %.60s. If it is an entry, give --columns in place of --header."
+                    .formatted(header.line, String.join(", ", header.cells)));
+        }
         if (header.line > 0) {
             plan.option("--header", header.line);
         }

@@ -27,6 +27,8 @@ final class DialectSurvey {
     private long dumpedNull;
     private long wordNull;
     private long escape;
+    private long doubledBackslash;
+    private long escapedLetter;
     private long plainBackslash;
     private long quoted;
     private long needlesslyQuoted;
@@ -96,6 +98,11 @@ final class DialectSurvey {
         for (int at = cell.indexOf('\\'); at >= 0; at = cell.indexOf('\\', at + 2)) {
             if (at + 1 == cell.length() || ESCAPED.indexOf(cell.charAt(at + 1)) >= 0) {
                 escape = first(escape, number);
+                if (cell.startsWith("\\", at + 1)) {
+                    doubledBackslash = first(doubledBackslash, number);
+                } else if (at + 1 < cell.length() && Character.isLetter(cell.charAt(at + 1))) {
+                    escapedLetter = first(escapedLetter, number);
+                }
             } else {
                 plainBackslash = first(plainBackslash, number);
             }
@@ -153,11 +160,13 @@ final class DialectSurvey {
     }
 
     private Dialect.Escapes findEscapes() {
+        // MySQL's CSV doubles every backslash, and escapes no letter. A path such as \\nas\temp has a single one too.
+        boolean areAllDoubled = doubledBackslash > 0 && escapedLetter == 0;
         if (plainBackslash > 0) {
             return Dialect.Escapes.NONE;
         } else if (isTab() && dumpedNull > 0) {
             return Dialect.Escapes.BACKSLASH;
-        } else if (escape > 0 && (isTab() || dumpedNull > 0 || !options.hasHeader())) {
+        } else if (escape > 0 && (isTab() || dumpedNull > 0 || !options.hasHeader() || areAllDoubled)) {
             doubt(
                     escape,
                     "a backslash may be text, or an escape as PostgreSQL's COPY and MySQL write it. Give --escapes none or --escapes backslash");

@@ -26,10 +26,12 @@ final class Importer {
     private final Progress progress;
     private final List<String> names;
     private final boolean hasReferences;
+    private final boolean again;
 
     /** Finds out what the cluster has, and writes nothing. */
     Importer(HawserClient hawser, Staging file, boolean again) {
         this.hawser = hawser;
+        this.again = again;
         id = file.id();
         List<String> written =
                 file.spool().shares().stream().map(ListedShare::name).toList();
@@ -61,7 +63,15 @@ final class Importer {
                 : reference;
         UnaryOperator<Reference> redirect = hasReferences ? complete : null;
         var merge = new Merge(hawser, writes, generations, spool, redirect, conflicts, progress);
-        Optional<String> tooLargeFor = merge.check(commitLimit);
+        var revivals = new Revivals();
+        Optional<String> tooLargeFor = merge.check(commitLimit, revivals);
+        if (!again && !progress.hasReachedApplications()) {
+            spool.shares().stream()
+                    .map(ListedShare::name)
+                    .filter(name -> !generations.exists(name))
+                    .forEach(revivals::addMissingShare);
+            revivals.refuse();
+        }
         if (tooLargeFor.isPresent() && !mayTakeSteps && !progress.hasReachedApplications()) {
             throw new IllegalStateException(
                     ("The changes to shares that are in use, such as '%s', do not fit into one commit, so applications would see a part of"

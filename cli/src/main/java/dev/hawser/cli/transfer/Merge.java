@@ -15,7 +15,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Reference;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -77,11 +76,17 @@ final class Merge {
     }
 
     /** Looks for conflicts and wrong types of key, and writes nothing. Returns a share that is in use if one commit cannot hold all. */
-    Optional<String> check(int commitLimit) {
+    Optional<String> check(int commitLimit, Revivals revivals) {
         bytes = (long) BYTES_PER_SHARE * shares.size();
         items = (long) ITEMS_PER_SHARE * shares.size();
         for (List<ListedShare> batch : batches) {
-            plan(batch, step -> count(step, commitLimit)).forEach(Share::close);
+            List<Share> opened = generations.open(batch);
+            for (ListedShare share : batch) {
+                Arrival arrival = wanted.apply(share);
+                plan(share.name(), arrival, step -> count(step, commitLimit));
+                revivals.compare(share.name(), arrival.objects(), Batches.heldIn(hawser, share.name()));
+            }
+            opened.forEach(Share::close);
         }
         return fits(bytes, items, commitLimit) && shares.size() <= MOST_SHARES_AT_ONCE
                 ? Optional.empty()
@@ -165,8 +170,7 @@ final class Merge {
         for (Key key = arrival.objects().firstIn(new KeyRange(progress.nextIn(share), Key.RESERVED)); key != null; ) {
             CollectionKey collection = CollectionKey.owning(key);
             Key end = InOrder.rangeOf(collection, key).to();
-            if (collection != null
-                    && (collection.kind() == CollectionKind.LIST || collection.kind() == CollectionKind.QUEUE)) {
+            if (collection != null && Sequence.isOne(collection)) {
                 var sequence = new Sequence(share, collection, arrival.objects(), held, conflicts);
                 if (sequence.isNeededIn(held)) {
                     sink.accept(sequence);

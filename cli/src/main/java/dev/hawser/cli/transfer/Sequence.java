@@ -36,6 +36,10 @@ final class Sequence implements Step {
         items = 1L + puts.size() + held.count(collection.range());
     }
 
+    static boolean isOne(CollectionKey collection) {
+        return collection.kind() == CollectionKind.LIST || collection.kind() == CollectionKind.QUEUE;
+    }
+
     @Override
     public String share() {
         return share;

@@ -73,6 +73,9 @@ class CsvTest {
             t.tsv | key>n~a>"fragile"                          | line 2:          | --quotes none    | a={"n":"\\"fragile\\""}
             t.tsv | key>n~a>C:\\new                             | line 2:          | --escapes none   | a={"n":"C:\\\\new"}
             t.tsv | key>n~a>one\\ntwo                           | line 2:          | --escapes backslash | a={"n":"one\\ntwo"}
+            t.csv | key,n~a,"C:\\\\new"                          | line 2:          | --escapes backslash | a={"n":"C:\\\\new"}
+            t.csv | A-9,Ulm~B-12,Bonn                          | line 1:          | --columns key,to | A-9={"to":"Ulm"} B-12={"to":"Bonn"}
+            t.csv | Ada,Ulm~Bea,Ulm                            | line 1:          | --columns key,to | Ada={"to":"Ulm"} Bea={"to":"Ulm"}
             t.tsv | key>n~a>NULL~b>NULL~c>9                    | line 2: NULL     | --null NULL      | a={} b={} c={"n":9}
             t.csv | key,n,m~a,\\N,                              | line 2:          | --null=          | a={"n":"\\\\N"}
             t.tsv | a>Ulm~b>\\N                                 | line 1:          | --columns key,to | a={"to":"Ulm"} b={}
@@ -98,6 +101,8 @@ class CsvTest {
             t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
             t.tsv | key>n~a>"fragile"cargo~b>5"                     | a={"n":"\\"fragile\\"cargo"} b={"n":"5\\""}
             t.csv | key,dir~a,C:\\temp\\new                           | a={"dir":"C:\\\\temp\\\\new"}
+            t.csv | key,dir~a,\\\\nas\\temp                           | a={"dir":"\\\\\\\\nas\\\\temp"}
+            t.csv | slot,shift1~A1,G4                               | A1={"slot":"A1","shift1":"G4"}
             t.csv | key,sex,unit~a,f,t~b,f,t~c,m,t                  | a={"sex":"f","unit":"t"} b={"sex":"f","unit":"t"} c={"sex":"m","unit":"t"}
             t.csv | "key","to"~"a",""~"b"," "                       | a={} b={"to":" "}
             t.csv | ,slot,n~0,a,1~1,b,2                             | a={"slot":"a","n":1} b={"slot":"b","n":2}
@@ -233,6 +238,12 @@ class CsvTest {
         assertEntries(
                 read("t.csv", table, "--type born=date:d/M/yy@1950"),
                 "a={\"born\":\"1987-04-03\"} b={\"born\":\"2005-04-03\"}");
+    }
+
+    @Test
+    void aHeaderThatOnlyItsPlaceSuggestsIsNamed() throws IOException {
+        assertThat(plan(open("t.csv", "Ada,Ulm~Bea,Bonn", null))).contains("assumed to be the header", "Ada, Ulm");
+        assertThat(plan(open("t.csv", "key,to~Bea,Bonn", null))).doesNotContain("assumed");
     }
 
     @Test
