@@ -141,6 +141,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [backups-and-imports](backups-and-imports.md) | How are continuous backups, the past and imports built on the history? |
 | [where-the-history-is-whole](where-the-history-is-whole.md) | Who says which history the stores have between them? |
 | [closed-shares](closed-shares.md) | How does no application see half of an import or a restore, and why does a second run revive nothing? |
+| [trying-closed-shares](trying-closed-shares.md) | What did a second pair of eyes find in closed shares, imports and consumers, and what held? |
 | [import-plans](import-plans.md) | How are the dumps of databases told from spreadsheets, and how does a user correct a wrong reading? |
 | [bulk-copies](bulk-copies.md) | Which objects must an import or a restore write together, and which leave out? |
 | [history-through-recoveries](history-through-recoveries.md) | What becomes of the history in a recovery or a rollback? |

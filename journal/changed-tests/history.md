@@ -34,3 +34,19 @@ This was the third such straggler, so the judge no longer needs a quiet cluster 
 `KeptHistoryTest.aRemovalAfterARecoveryWaitsForTheHistoryThatWasOnItsWay` was meant to start the former holders 20 s late, but the installation had already started them. It now kills them first. Its assertions are the same, and it passed with no change to the product.
 
 `FullDisksTest.soDoesARecoveryOfWhatOthersKeepForAConsumer` is no longer expected to fail, and also demands that the consumer gets every commit.
+
+## Since opening a feed creates no consumer
+
+A reader who wrote none of these changes judged them. "Fails" means that it was run with its fix taken out.
+
+| Test | Verdict |
+|---|---|
+| `FeedTest.aConsumerThatARecoveryHasLostIsToldSo` | Stricter: the consumer is told before it reads anything |
+| `FeedTest.alsoIfItReturnsOnlyAfterTheGapHasExpired` | It was an expected failure, and also tries the message of 0.5.0. It fails, as does `InheritedConsumersTest` |
+| `WholeHistoryTest.aSnapshotFromBeforeARollbackIsRefusedAfterIt` | As strict, as no call takes a bare time. It fails |
+| `LineageTest` | The old case can no longer arise, and a second test keeps the demand on what older releases left. The first fails, as does `CreatingConsumersTest`'s case of a recovered cluster |
+| `LateWitnessTest`, the rollback with no witness | It demands the documented limit, with the exact keys |
+| `CommandsTest` | Stricter, as it also deletes two shares by their ids |
+| `RecoverTest` and `ContinuousBackupTest`, the lost consumer | Looser: they had an operator help the backup. [The system is mended](../bugs/a-continuous-backup-stops-without-its-consumer.md), and the help is gone |
+
+The new tests of racing creators, of an earlier share of a name, and of a folder without times of birth fail too.

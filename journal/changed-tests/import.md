@@ -15,3 +15,13 @@ The row with `12,19` and `24,512` in `CsvTest.aTableThatLeavesNoDoubtNeedsNoOpti
 - Tests that restored into an open share now demand the refusal, or give `--as`. `RecoverTest` compares the copy object by object. `aShareIsRestoredWhileAnotherGroupIsDown` begins its restore before the group goes down, to place the share, so it is weaker: only the second run and the reopening meet the outage.
 - Tests that repeat an import give `--again`, and those that read restored shares reopen them first.
 - `CsvTest` reads the plan in place of the old description, and checks for every table that the plan gives the same entries.
+
+### Second reading
+
+| Test | Verdict |
+|---|---|
+| `ShareLoaderTest`, lists and queues in pieces | The state is gone. `ImporterTest` loses each transaction and demands more: closed, untouched or whole. Its race with an append, its overtaken run and its other file replace theirs. Only the random test of stopped loads beside applications has no successor, so the sample of schedules is smaller |
+| `anExportOfAnInterruptedLoadHasOnlyItsData` | Every import now leaves a note, so each test that exports after an import demands that notes are left out |
+| `aFewSwapsMayBeSpreadOverMoreThanACommitHolds` | Looser, as 0.5.0 could import such a file. The changelog lacked an upgrade step for it, and now has one |
+| `aShareIsRestoredWhileAnotherGroupIsDown` | It was weaker. It now places an empty closed share, so the whole fill meets the outage, as in 0.5.0 |
+| `anExportShowsAReferenceAsItWasAtItsMoment` | It failed in every run since `delete` demands an id: the output is flushed twice, and the second flush located a deleted share. It takes the id beforehand, and also demands that the deletion happened |
