@@ -5,13 +5,13 @@ import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
-import dev.hawser.client.HawserClient;
-import dev.hawser.cli.transfer.Filling;
 import dev.hawser.Lease;
 import dev.hawser.Ref;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.SharedQueue;
+import dev.hawser.cli.transfer.Filling;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.view.CountedShare;
 import dev.hawser.kernel.objects.Change;

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Hawser;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.hawser.cli.transfer.Filling;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Range;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.client.HawserClient;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
@@ -30,6 +29,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What applications and copies make of a share that an import has left half filled, or that a restore has brought back. */
 class ClosedSharesTest {

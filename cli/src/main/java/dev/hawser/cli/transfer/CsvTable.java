@@ -241,7 +241,8 @@ final class CsvTable {
         List<String> cells = row.names();
         return !cells.equals(names)
                 && IntStream.range(0, Math.min(names.size(), cells.size()))
-                        .anyMatch(i -> !names.get(i).isEmpty() && formOf(names.get(i)).equals(formOf(cells.get(i))));
+                        .anyMatch(i ->
+                                !names.get(i).isEmpty() && formOf(names.get(i)).equals(formOf(cells.get(i))));
     }
 
     /** Codes such as A-12 and B-7 have one form. Each word has its own. */
@@ -298,8 +299,9 @@ final class CsvTable {
                         plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
         repeats.forEach(line -> plan.note("Line %d is left out, as it repeats the header or a title.".formatted(line)));
         if (isHeaderAssumed) {
-            plan.note("Line %d is assumed to be the header, and is not imported: %.60s. If it is an entry, give --columns in place of --header."
-                    .formatted(header.line, String.join(", ", header.cells)));
+            plan.note(
+                    "Line %d is assumed to be the header, and is not imported: %.60s. If it is an entry, give --columns in place of --header."
+                            .formatted(header.line, String.join(", ", header.cells)));
         }
         if (header.line > 0) {
             plan.option("--header", header.line);

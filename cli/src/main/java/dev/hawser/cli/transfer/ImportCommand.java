@@ -55,7 +55,8 @@ public final class ImportCommand extends PrintingCommand {
 
     @Option(
             names = "--again",
-            description = "Import a file that has been imported before, or a new edition of it. This brings back what has been deleted since.")
+            description =
+                    "Import a file that has been imported before, or a new edition of it. This brings back what has been deleted since.")
     private boolean again;
 
     @Option(

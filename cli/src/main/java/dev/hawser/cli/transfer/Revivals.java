@@ -3,10 +3,10 @@ package dev.hawser.cli.transfer;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.raw.KeyNames;
-import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.values.CollectionKey;
 import org.jspecify.annotations.Nullable;
 
 /**
