@@ -140,9 +140,11 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The end of a lease deletes another writer's value](the-end-of-a-lease-deletes-anothers-value.md) | K16 | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
+| [A table of codes loses its first row, and MySQL's CSV keeps doubled backslashes](two-tables-that-were-still-misread.md) | none | lost data | fixed |
 | [TypeScript drops the entry of a nested map whose key is a negative zero](typescript-drops-a-map-entry-under-negative-zero.md) | none | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
 | [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
+| [A backup from just after a closed share's creation restores it empty and open](a-backup-before-a-closed-shares-first-note.md) | none | wrong answer | open |
 | [A backup has the indexes of a later moment](a-backup-has-the-indexes-of-a-later-moment.md) | none | wrong answer | fixed |
 | [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
@@ -151,6 +153,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
 | [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
+| [A file with one corrected row puts a moved container back](a-corrected-file-revives-entries.md) | none | wrong answer | fixed |
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
 | [A table gives one map the types of another](a-csv-gives-one-map-the-types-of-another.md) | none | wrong answer | fixed |
 | [A table's key columns ignore the types of the map](a-csv-key-column-ignores-the-maps-types.md) | none | wrong answer | fixed |
@@ -463,6 +466,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
 | [Nothing holds the history back while a continuous backup copies the cluster](a-continuous-backup-has-no-consumer-while-it-copies.md) | none | broken promise | fixed |
 | [A continuous backup waits for the directory at each new log](a-continuous-backup-needs-the-directory-for-each-log.md) | none | broken promise | fixed |
+| [A continuous backup stops after a recovery has lost its consumer](a-continuous-backup-stops-without-its-consumer.md) | none | broken promise | fixed |
 | [`backup --follow` waits in silence on a cluster without history](a-continuous-backup-waits-for-a-history-that-is-off.md) | none | broken promise | fixed |
 | [Restores and imports leave out leased entries](a-copy-lacks-leased-entries.md) | none | broken promise | fixed |
 | [Many large HTTP commits at once are cut off without an answer](a-crowd-of-http-uploads-is-cut-off.md) | none | broken promise | fixed |
