@@ -8,7 +8,7 @@ Reports: 61. Harm: lost data. State: fixed.
 
 **Cause.** Only records that the program had a mapping for were searched for unknown fields.
 
-**Fix.** All fields of such a record count as unknown. A map of plain values looks only at what its copy has, so it still removes a record unseen in a share that is not open, or in a race.
+**Fix.** All fields of such a record count as unknown. A map of plain values at first looked only at [what its copy had](a-plain-value-replaces-an-unseen-record.md).
 
 **Cost.** A look-up in the local copy for each put or delete of a plain value.
 

@@ -26,12 +26,12 @@ final class Removals {
         this.codec = codec;
         records = Codecs.recordsIn(List.of(codec));
         KnownFields tree = treeOf(codec, new HashMap<>());
-        known = tree == null ? KnownFields.ofRecord() : tree;
+        known = tree == null ? KnownFields.ofRecord().add(ObjectMapper.PLAIN_FIELD, null) : tree;
     }
 
-    /** Returns the object that a write is about to meet, if it may matter. A write of a plain value fetches none for that. */
+    /** Returns the object that a write is about to meet, if it may matter. */
     byte @Nullable [] look(ShareWriter share, Key key) {
-        return codec instanceof FieldsCodec ? share.look(key, this::hides) : share.peek(key);
+        return share.look(key, this::hides);
     }
 
     /** Tells whether the object has anything that this version cannot show. It calls no code of the application. */
@@ -116,7 +116,7 @@ final class Removals {
 
     /** Has the leader deny the run's blind writes of the key if they would remove a field that has arrived since the snapshot. */
     void guard(ShareWriter share, Key key) {
-        if (codec instanceof FieldsCodec && !hasReplaced(share, key)) {
+        if (!hasReplaced(share, key)) {
             share.removesOnly(key, known);
         }
     }
