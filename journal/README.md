@@ -41,6 +41,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [unknown-fields-in-typescript](unknown-fields-in-typescript.md) | How does a client without types keep fields that it does not know? |
 | [shapes-and-two-rules-in-typescript](shapes-and-two-rules-in-typescript.md) | Why does TypeScript need a shape to write a record, and how does a spread stay the record that was read? |
 | [unknown-fields-across-interfaces](unknown-fields-across-interfaces.md) | Do the three interfaces agree on unknown fields, also under faults, and what did the rules break? |
+| [trying-unknown-fields-in-java](trying-unknown-fields-in-java.md) | Which of the gaps that the two rules left in Java are true limits? |
 | [judging-guards](judging-guards.md) | Who can say whether a guard is true, if the servers know no types? |
 | [calls-that-destroy](calls-that-destroy.md) | Which plain calls destroyed data in silence, and what do they do now? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
