@@ -49,6 +49,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A continuous backup whose new token lacks the admin right drops all consumers](a-narrowed-token-empties-a-backups-consumers.md) | a-narrowed-token-empties-a-backups-consumers, an-operators-session-outlives-its-admin-right | lost data | fixed |
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A paused store makes full disks drop unread history](a-paused-store-makes-full-disks-drop-unread-history.md) | none | lost data | fixed |
+| [A Java map of plain values removed a record that it had not seen](a-plain-value-replaces-an-unseen-record.md) | 61 | lost data | fixed |
 | [A proxy changes what a put means](a-proxy-changes-what-a-put-means.md) | none | lost data | fixed |
 | [A put erases a confirmed nested field, in TypeScript](a-put-erases-a-nested-field-in-typescript.md) | K3 | lost data | fixed |
 | [A put of the value that a leased entry has is deleted with the lease](a-put-of-the-same-value-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
