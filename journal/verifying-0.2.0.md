@@ -22,7 +22,7 @@ The servers went through 62 faults and planned changes:
 
 Meanwhile clients were killed 25 times, frozen 21 times, cut off 27 times and kept from receiving 23 times, and 8 times their connections stalled one after another. The header was hot for 203 s, and clients opened 979 shortcuts.
 
-In the next table, the numbers in the first column are those of the [promises](../docs/design.md#promises). Rows without a number check other things that the documents say.
+In the next table, the numbers in the first column are those of the [promises](../docs/promises.md#in-short). Rows without a number check other things that the documents say.
 
 | Promise | Attack | Exercised | Result |
 |---|---|---|---|
