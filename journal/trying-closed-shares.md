@@ -21,9 +21,10 @@ Somebody who wrote none of it read the changes, and tried them on three real ser
 | A continuous backup, and a feed of other shares, beside a closed share | They go on. A restore of the half-filled share is refused |
 | 0.5.0's Java client, and TypeScript, opening a closed share | Both fail at their deadlines. TypeScript only refers to the status, which names the share |
 | A gateway that was frozen while a share was restored | After its thaw it gave neither the share nor its history |
+| All servers killed in the middle of a fill, and recovered | The shares stayed closed, also to the feed over HTTP, and a second run made all 200,000 entries |
 | One commit of 100,000 entries over 40 shares in use | The command took 6.8 s, and the slowest other commit 0.6 s |
 
-A recovery during a fill, and a gateway that stays cut off from the directory, were not tried on real servers.
+A gateway that stays cut off from the directory was not tried on real servers, nor a recovery that loses commits of a fill.
 
 ## What stays as it is
 

@@ -185,7 +185,7 @@ public final class Admin {
             case "grow" -> grow(directory, order.groups(), call);
             case "merge" -> control.client().refresh(answer.after(fresh -> merge(fresh.layout(), call)));
             case "call-off-merge" -> submit(new MergeStep.CallOff(), "no merge is under way", call);
-            case "reopen" -> submit(new Command.OpenClosedShares(), "all shares are open", call);
+            case "reopen" -> submit(new Command.OpenClosedShares(), "the recovery keeps no share closed", call);
             case "begin-restore" -> submit(new Command.BeginRestore(order.backup(), order.time()), "restoring", call);
             case "confirm-restore" ->
                 duringRestore(
