@@ -150,3 +150,16 @@ A blind writer's turn also used to claim a read of the key that it lost on. That
 
 Fairness is by turns and not by time. A slow writer's turn takes as long as it needs, so each of those 3 s is also a wait of 3 s for everybody else on that object,
 and four such writers in one queue would take the others past their deadline of 10 s.
+
+## A third client
+
+A Python client of 235 lines was written from the wire format's page alone. It kept the data right, but it was not fair. A hundred of them rewrote one key for 20 s, and no count was wrong. These are the fewest and the most commits of a writer in each run:
+
+| Client | 0.5.0, on one core with its server | 0.6.0 before its release, with three servers on four cores of a busy machine |
+|---|---|---|
+| Asks for a turn of 50 ms after a denial | 2–184, 2–289, 3–136, 0–153, 3–140 | 6–272, 4–152 |
+| The same with turns of 1 s | 0–203, 4–62 | |
+| Also asks first on keys on which it has lost, with turns of 200 ms | 10–12, 10–13 | 11–89, 11–36 |
+| TypeScript's, as the control | 29–30, 39–41 | |
+
+In the runs of 0.6.0, asking first made 1,228 and 1,186 commits in all, against 5,583 and 4,320. The two rows differ in the turns' length too. The starving has not been traced. Our clients ask first once `HotKey` has named a key, so the promise that no process starves rests on that habit, which [the wire format](../docs/wire-format.md#turns) now states. The gateway could take the duty over by queueing each loser and keeping its place, which has not been built.

@@ -1,2 +1,2 @@
-/** The promises of docs/design.md, each as a story about real server processes. */
+/** The promises of docs/promises.md, each as a story about real server processes. */
 package dev.hawser.torture.promises;
