@@ -3,10 +3,12 @@ package dev.hawser.suite;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.platform.engine.DiscoverySelector;
 import org.junit.platform.engine.TestExecutionResult;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
@@ -34,11 +37,12 @@ final class WorkerMain {
     /** How many cases a method has is not known before it runs, so a part names all of its cases up to this. */
     private static final int MOST_CASES = 20_000;
 
+    private static final Path CLASSES = Path.of("target/test-classes");
     private static final PrintStream OUT = System.out;
 
     private WorkerMain() {}
 
-    public static void main(String[] arguments) throws IOException {
+    public static void main(String[] arguments) throws IOException, ClassNotFoundException {
         var orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
         System.setIn(InputStream.nullInputStream());
         Launcher launcher = LauncherFactory.create();
@@ -60,9 +64,19 @@ final class WorkerMain {
         System.exit(0);
     }
 
-    private static void list(Launcher launcher) {
-        TestPlan plan = launcher.discover(
-                request(DiscoverySelectors.selectClasspathRoots(Set.of(Path.of("target/test-classes")))));
+    /** JUnit's search passes over a class that it cannot load, and says nothing. Here that ends the JVM, which fails the run. */
+    private static void loadTestClasses() throws IOException, ClassNotFoundException {
+        try (Stream<Path> files = Files.find(CLASSES, Integer.MAX_VALUE, (file, any) -> file.toString().endsWith("Test.class"))) {
+            for (Path file : files.toList()) {
+                String name = CLASSES.relativize(file).toString().replaceFirst("\\.class$", "").replace(File.separatorChar, '.');
+                var unused = Class.forName(name, false, WorkerMain.class.getClassLoader()).getDeclaredMethods();
+            }
+        }
+    }
+
+    private static void list(Launcher launcher) throws IOException, ClassNotFoundException {
+        loadTestClasses();
+        TestPlan plan = launcher.discover(request(DiscoverySelectors.selectClasspathRoots(Set.of(CLASSES))));
         for (TestIdentifier engine : plan.getRoots()) {
             for (TestIdentifier top : plan.getChildren(engine)) {
                 for (TestIdentifier test : plan.getDescendants(top)) {

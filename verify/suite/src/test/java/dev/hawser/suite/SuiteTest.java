@@ -79,6 +79,15 @@ class SuiteTest {
     }
 
     @Test
+    void soDoesATestClassThatCannotBeLoaded() throws Exception {
+        Files.createDirectories(root.resolve("module/target/test-classes"));
+        Files.writeString(root.resolve("module/target/test-classes/DamagedTest.class"), "no class");
+
+        assertThat(run(new Times(), "@Test void passes() {}")).isFalse();
+        assertThat(output.toString(UTF_8)).contains("DamagedTest");
+    }
+
+    @Test
     void soDoesARunOfNoTest() throws Exception {
         assertThat(run(new Times(), "")).isFalse();
     }
