@@ -25,7 +25,7 @@ We did not put the next id into each answer. An id ages from its birth, and a sc
 
 ## Pages
 
-Leaders keep no old versions, but each extract says between which times it holds. So `next` carries a time, and needs no state in a gateway. Serving the old moment from the history would work under any load, but takes a replay for each page. Failing is enough, given `whole=true`.
+Leaders keep no old versions, but each extract says between which times it holds. So `next` carries a time, and needs no state in a gateway. Serving the old moment from the history would work under any load, but takes a replay for each page. We first thought that failing is enough, given `whole=true`. [It is not](trying-http-and-tokens.md), so a page that has changed now takes that replay.
 
 ## Unknown fields
 

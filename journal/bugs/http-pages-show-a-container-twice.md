@@ -6,6 +6,6 @@ Reports: a tester. Harm: wrong answer. State: fixed.
 
 **How it showed.** A container moved from a page that had been read to one that had not, and the listing had it in both slots. The other way round, it was in none.
 
-**Fix.** `next` carries the time and the share's generation of the first page. A later page whose range has been written since gives 409. A busy collection could then never be listed, so `whole=true` reads up to 8 MiB in one answer, as lists already were.
+**Fix.** `next` carries the time and the share's generation of the first page. A later page whose range has been written since is taken back through the history, and gives 409 if that fails. At first it always gave 409, and a busy map over the 8 MiB of `whole=true` could not be listed at all.
 
-**Test.** `test_pages_of_one_moment` in `over_http.py`.
+**Test.** `test_pages_of_one_moment` and `test_pages_of_entries_that_have_gone` in `over_http.py`.

@@ -112,17 +112,39 @@ class OverHttp(unittest.TestCase):
     def test_pages_of_one_moment(self) -> None:
         """See journal/bugs/http-pages-show-a-container-twice.md."""
         self.write(*(self.at(key=key, value=key) for key in "BCD"))
-        for backwards, seen, unseen in (("false", "B", "E"), ("true", "E", "A")):
+        for backwards, seen, unseen, others in (("false", "B", "E", "CD"), ("true", "E", "A", "DC")):
             query = self.at(limit=1, backwards=backwards)
             page = self.hawser.get("entries", **query)
             self.write(self.at(key=seen, op="delete"), self.at(key=unseen, value="B"))
             rest = self.hawser.get("entries", **{**query, "limit": 9}, next=page["next"])
-            self.assertEqual(rest["status"], 409, rest)
+            self.assertEqual(([entry["key"] for entry in rest["entries"]], rest["next"]), (list(others), None))
 
         page = self.hawser.get("entries", **self.at(limit=1))
         self.write(self.at(key="A", value="changed"), self.at("other", key="Z", value=1))
         with closing(Gateway()) as other:
             self.assertEqual([entry["key"] for entry in other.entries(**self.at(next=page["next"]))], ["C", "D"])
+
+    def test_pages_of_entries_that_have_gone(self) -> None:
+        """More has gone than fits into a page, by its limit or by its size."""
+        for backwards, limit in (("false", 7), ("true", 7), ("false", 1000), ("true", 1000)):
+            then = [(key, f"{key:1000}") for key in range(0, 1000, 2)]
+            self.write(*(self.at(key=key, value=value) for key, value in then))
+            listing = self.hawser.entries(**self.at(limit=limit, backwards=backwards))
+            first = next(listing)
+            self.write(*(self.at(key=key, value="later") for key in range(0, 1000, 5)))
+            self.write(*(self.at(key=key, op="delete") for key in range(1000) if key % 50 != 5))
+            found = [(entry["key"], entry["value"]) for entry in (first, *listing)]
+            self.assertEqual([(int(key), value) for key, value in found], then[::-1] if backwards == "true" else then)
+            self.write(*(self.at(key=key, op="delete") for key in range(5, 1000, 50)))
+
+    def test_pages_of_a_listing_that_is_too_old(self) -> None:
+        self.write(*(self.at(key=key, value=key) for key in "AB"))
+        page = self.hawser.get("entries", **self.at(limit=1))
+        for turn in range(40):
+            self.write(self.at("other", key="large", value=f"{turn:500000}"))
+        self.write(self.at(key="B", op="delete"))
+        rest = self.hawser.get("entries", **self.at(next=page["next"]))
+        self.assertEqual(rest["status"], 409, rest)
 
     def test_wrong_type_of_key(self) -> None:
         self.write(self.at(key=7, value=1))

@@ -103,16 +103,19 @@ public final class Rewind implements ShareScan.Sink {
                                 Objects.requireNonNull(page.names().get(next.share())))
                         .name());
             } else if (share != null && !next.deletesShare()) {
-                Key key = next.change().key();
-                byte[] before = next.before();
-                // The history has a counter that did not exist as one at 0, and both read alike.
-                share.undoings.putIfAbsent(
-                        key,
-                        before == null || (next.isAdd() && Counter.valueOf(before) == 0)
-                                ? new Change.Delete(key)
-                                : new Change.Put(key, before));
+                share.undoings.putIfAbsent(next.change().key(), undoing(next));
             }
         }
+    }
+
+    /** Returns what gives a key the object that this change found. */
+    public static Change undoing(HistoryRecord.Changes made) {
+        Key key = made.change().key();
+        byte[] before = made.before();
+        // The history has a counter that did not exist as one at 0, and both read alike.
+        return before == null || (made.isAdd() && Counter.valueOf(before) == 0)
+                ? new Change.Delete(key)
+                : new Change.Put(key, before);
     }
 
     private Snapshot finish(long present) {

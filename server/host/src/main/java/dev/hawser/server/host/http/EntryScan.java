@@ -8,6 +8,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.KeyRanges;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
@@ -22,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A request for a page of entries, among the keys that its kind of collection can have.
  *
- * <p>A listing is of the moment of its first extract. Leaders keep no old versions, so each later extract must show that its range has not been
- * written since.
+ * <p>A listing is of the moment of its first extract. Leaders keep no old versions, so a later extract whose range has been written since is
+ * taken back through the history.
  */
 record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
     private static final int MAX_STARTS = 10;
@@ -38,6 +39,16 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
     }
 
     record Found(long generation, Extract extract) {}
+
+    interface History {
+        /** A first page has shown nothing yet, so it begins again, and needs no history. */
+        History NONE = (extract, moment) -> CompletableFuture.failedFuture(new ChangedException());
+
+        CompletableFuture<Undoing> undo(Extract extract, Moment moment);
+    }
+
+    /** The changes that take an extract's range, or a first part of it, back to a moment. */
+    record Undoing(KeyRange range, List<Change> changes) {}
 
     record Entry(Key key, Slice object) {}
 
@@ -66,23 +77,23 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
         private static final long serialVersionUID = 1;
 
         ChangedException() {
-            super("These entries have changed since the listing began. Drop its pages and begin again,"
-                    + " or read a busy collection in one answer with whole=true.");
+            super("These entries have changed, and the listing is too old to go on as of its moment. Drop its pages and begin again,"
+                    + " or use whole=true or 'hawser export'.");
         }
     }
 
     CompletableFuture<Page> firstPage(@Nullable KeyRange within) {
-        CompletableFuture<Page> page = page(within, Moment.NOW);
+        CompletableFuture<Page> page = page(within, Moment.NOW, History.NONE);
         for (int start = 1; start < MAX_STARTS; start++) {
             page = page.exceptionallyCompose(failure -> failure.getCause() instanceof ChangedException
-                    ? page(within, Moment.NOW)
+                    ? page(within, Moment.NOW, History.NONE)
                     : CompletableFuture.failedFuture(failure));
         }
         return page;
     }
 
     /** An extract may have no entries, as it ends before one in doubt, or since collections of other kinds lie between the types of a map's keys. */
-    CompletableFuture<Page> page(@Nullable KeyRange within, Moment wanted) {
+    CompletableFuture<Page> page(@Nullable KeyRange within, Moment wanted, History history) {
         KeyRange range = narrow(within);
         if (range == null) {
             return CompletableFuture.completedFuture(new Page(List.of(), null));
@@ -90,15 +101,23 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
         Selection selection = new Selection(range, limit, backwards);
         return source.fetch(selection, wanted).thenCompose(found -> {
             Moment moment = wanted.equals(Moment.NOW) ? new Moment(found.generation, found.extract.through()) : wanted;
-            if (!wanted.equals(Moment.NOW) && !found.extract.holdsAt(wanted.time)) {
+            Extract extract = found.extract;
+            if (moment.time > extract.through()) {
                 throw new ChangedException();
             }
-            List<Entry> entries = entriesIn(Pages.EMPTY.with(found.extract.objects()));
-            KeyRange rest = narrow(selection.after(found.extract.range()));
-            return entries.isEmpty()
-                    ? page(rest, moment)
-                    : CompletableFuture.completedFuture(new Page(
-                            entries, rest == null ? null : new Next(backwards ? rest.to() : rest.from(), moment)));
+            CompletableFuture<Undoing> undone = wanted.equals(Moment.NOW) || extract.holdsAt(moment.time)
+                    ? CompletableFuture.completedFuture(new Undoing(extract.range(), List.of()))
+                    : history.undo(extract, moment);
+            return undone.thenCompose(undoing -> {
+                List<Entry> all = entriesIn(Pages.EMPTY.with(extract.objects()).with(undoing.changes));
+                List<Entry> entries = all.stream().filter(entry -> undoing.range.contains(entry.key)).limit(limit).toList();
+                boolean isCut = entries.size() == limit && all.size() > limit;
+                KeyRange rest = narrow(selection.after(isCut ? selection.through(entries.get(limit - 1).key) : undoing.range));
+                return entries.isEmpty()
+                        ? page(rest, moment, history)
+                        : CompletableFuture.completedFuture(new Page(
+                                entries, rest == null ? null : new Next(backwards ? rest.to() : rest.from(), moment)));
+            });
         });
     }
 

@@ -101,7 +101,9 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
             return whole(share, Selection.of(all), isTyped)
                     .thenApplyAsync(pages -> page(share, scan.entriesIn(pages), null), claim);
         }
-        return (next == null ? scan.firstPage(range) : scan.page(range, next.moment()))
+        EntryScan.History history =
+                (extract, moment) -> new PastRange(hawser.feeds(), claim, share, moment, extract, backwards).find();
+        return (next == null ? scan.firstPage(range) : scan.page(range, next.moment(), history))
                 .thenApply(found -> page(share, found.entries(), found.next()));
     }
 
