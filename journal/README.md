@@ -158,6 +158,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [review](review.md) | What did reading find that the simulation did not? |
 | [changed-tests](changed-tests.md) | Which fault tests and judges changed with the fixes, and are they as strict? Those since 0.3.0 have [a page for each subject](changed-tests). |
 | [trying-the-protocols](trying-the-protocols.md) | What did a stranger find in recovery, witnesses, the set of stores and the log of effects? |
+| [trying-http-and-tokens](trying-http-and-tokens.md) | What did a stranger find in HTTP's ids and listings, in revocations and in the chart? |
 | [trying-the-clients](trying-the-clients.md) | What did a stranger find in the clients' new rules on unknown fields, guards and plain calls? |
 | [stories-on-their-limits](stories-on-their-limits.md) | Which stories fail with other random draws, and what weakness does each show? |
 | [torture](torture.md) | What did faults against real processes find? |

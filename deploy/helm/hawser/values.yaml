@@ -34,7 +34,7 @@ security:
   # Required with security: either the public keys that sign access tokens, as JWKS or PEM, or the https address of a JWKS.
   tokenKeys: ""
   jwksUrl: ""
-  # What a token's aud must hold. It is required with jwksUrl. With tokenKeys, the default is "hawser".
+  # Required with security: what a token's aud must hold. Each cluster needs its own.
   tokenAudience: ""
   # Required with security: what a token's iss must be. With tokenKeys it may be "none", for tokens that have no iss.
   tokenIssuer: ""

@@ -7,11 +7,13 @@ start_issuer() {
 
 publish() { jq --slurp '{keys: map(.keys[])}' "$@" >issuer/next && mv issuer/next issuer/jwks.json; }
 
-issue_token() { hawser security token --folder signer --minutes 1 load 'write:bench/*' >next.token && mv next.token load.token; }
+issue_token() {
+  hawser security token --folder signer --issuer drill --minutes 1 load 'write:bench/*' >next.token && mv next.token load.token
+}
 
 # The issuer's certificate is from a private authority, so the servers' JVMs must be told of that.
 use_issuer() {
-  sed -i 's|^token-key = .*|jwks-url = "https://port-8:8443/jwks.json"\ntoken-audience = "hawser"|' "port-$1/etc/hawser/hawser.toml"
+  sed -i 's|^token-key = .*|jwks-url = "https://port-8:8443/jwks.json"\ntoken-issuer = "drill"|' "port-$1/etc/hawser/hawser.toml"
   cp issuer.p12 "port-$1/etc/hawser/"
   mkdir "port-$1/etc/systemd/system/hawser.service.d"
   printf '[Service]\nEnvironment="HAWSER_JAVA_OPTS=%s"\n' \
@@ -23,6 +25,10 @@ mkdir issuer
 keytool -importcert -noprompt -file security/authority.pem -keystore issuer.p12 -storepass public 2>/dev/null
 hawser security init --folder next --audience port >/dev/null
 hawser security init --folder stranger >/dev/null
+for folder in security next stranger; do
+  hawser security token --folder "$folder" --issuer drill admin 'admin:*' >"$folder/admin.token"
+done
+cp security/admin.token operator.token
 publish security/token-keys.json
 start_issuer
 make_cluster use_issuer

@@ -13,10 +13,10 @@ security.key = "../tls/tls.key"
 security.authority = "../tls/ca.crt"
 {{- if eq (empty .tokenKeys) (empty .jwksUrl) }}
 {{- fail "Set either security.tokenKeys or security.jwksUrl, so that the servers can check access tokens." }}
+{{- else if empty .tokenAudience }}
+{{- fail "Set security.tokenAudience to what a token's aud must hold, or the servers would take tokens that were made for other services. The tokens of a cluster that ran without it have 'hawser'." }}
 {{- else if .tokenKeys }}
 security.token-key = "token-keys"
-{{- else if empty .tokenAudience }}
-{{- fail "Set security.tokenAudience to what a token's aud must hold, or the servers would take tokens that were made for other services." }}
 {{- else }}
 security.jwks-url = {{ quote .jwksUrl }}
 {{- end }}
@@ -27,9 +27,7 @@ security.jwks-url = {{ quote .jwksUrl }}
 {{- else if ne .tokenIssuer "none" }}
 security.token-issuer = {{ quote .tokenIssuer }}
 {{- end }}
-{{- if .tokenAudience }}
 security.token-audience = {{ quote .tokenAudience }}
-{{- end }}
 {{- else }}
 security.allow-unsecured-network = true
 {{- end }}

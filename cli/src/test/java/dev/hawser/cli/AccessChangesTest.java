@@ -141,6 +141,15 @@ class AccessChangesTest {
     }
 
     @Test
+    void aTrialsTokenCanNameAnIssuer() {
+        String token = hawser("security", "token", "--folder", security.folder(), "--issuer", "port", "ann", "read:*")
+                .succeeded()
+                .strip();
+
+        assertThatThrownBy(() -> connect(token)).hasMessageContaining("token-issuer");
+    }
+
+    @Test
     void withdrawingAKeyEndsTheSessionsThatItSignedFor(@TempDir Path folder) throws IOException {
         var next = TrialSecurity.create(folder, List.of(), security.audience());
         try (Hawser ann = connect(tokenOf("ann"))) {

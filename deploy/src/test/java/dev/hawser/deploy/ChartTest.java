@@ -148,6 +148,8 @@ class ChartTest {
         assertThatThrownBy(() -> render("")).hasMessageContaining("Set either security.tokenKeys");
         assertThatThrownBy(() -> render("security: {jwksUrl: 'https://login.example/keys'}"))
                 .hasMessageContaining("Set security.tokenAudience");
+        assertThatThrownBy(() -> render(secured().replace("tokenAudience: port,", "")))
+                .hasMessageContaining("Set security.tokenAudience");
         assertThatThrownBy(() -> render(
                         "security: {jwksUrl: 'https://login.example/keys', tokenAudience: port, tokenIssuer: id}"))
                 .hasMessageContaining("Set security.tlsSecret");
@@ -230,7 +232,7 @@ class ChartTest {
     }
 
     private String secured() throws IOException {
-        return "security: {tlsSecret: tls, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys())
+        return "security: {tlsSecret: tls, tokenAudience: port, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys())
                 + "'}\n";
     }
 

@@ -69,6 +69,9 @@ public final class SecurityCommand {
         @Option(names = "--minutes", paramLabel = "N", description = "How long the token lasts.")
         private int minutes = 24 * 60;
 
+        @Option(names = "--issuer", paramLabel = "TEXT", description = "The servers' 'token-issuer', if they have one.")
+        private @Nullable String issuer;
+
         @Parameters(index = "0", paramLabel = "NAME", description = "Whom the token is for.")
         private @Nullable String subject;
 
@@ -82,7 +85,8 @@ public final class SecurityCommand {
         @Override
         public Integer call() {
             out().println(new TrialSecurity(folder)
-                    .token(
+                    .tokenFrom(
+                            issuer,
                             Objects.requireNonNull(subject),
                             Duration.ofMinutes(minutes),
                             Objects.requireNonNull(grants)));

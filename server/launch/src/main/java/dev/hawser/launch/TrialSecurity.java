@@ -12,7 +12,6 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.server.gateway.access.Grant;
-import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.security.TokenClaims;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A folder of certificates and keys for trying security out: an authority, a servers' certificate, a token signer. */
 public record TrialSecurity(Path folder) {
@@ -103,7 +103,7 @@ public record TrialSecurity(Path folder) {
         try {
             return Files.exists(audienceFile())
                     ? SavedText.decode(Files.readAllBytes(audienceFile())).strip()
-                    : SecurityConfig.DEFAULT_AUDIENCE;
+                    : "hawser";
         } catch (IOException failure) {
             throw new UncheckedIOException("Cannot read " + audienceFile() + ": " + failure, failure);
         }
@@ -111,10 +111,16 @@ public record TrialSecurity(Path folder) {
 
     /** Signs a token. A grant is a right and a pattern of share names, such as {@code write:yard/*}. */
     public String token(String subject, Duration life, String... grants) {
+        return tokenFrom(null, subject, life, grants);
+    }
+
+    /** Does the same for servers that have a {@code token-issuer}. */
+    public String tokenFrom(@Nullable String issuer, String subject, Duration life, String... grants) {
         Stream.of(grants).forEach(Grant::parse);
         try {
             ECKey signer = ECKey.parse(Files.readString(signerFile()));
             var claims = new JWTClaimsSet.Builder()
+                    .issuer(issuer)
                     .subject(subject)
                     .audience(audience())
                     .issueTime(Date.from(Instant.now()))

@@ -31,8 +31,6 @@ public record SecurityConfig(
         @Nullable String tokenIssuer,
         String tokenAudience,
         Roles roles) {
-    public static final String DEFAULT_AUDIENCE = "hawser";
-
     private static final String CERTIFICATE = "security.certificate";
     private static final String KEY = "security.key";
     private static final String AUTHORITY = "security.authority";
@@ -58,10 +56,11 @@ public record SecurityConfig(
         if (settings.has(TOKEN_KEY) == settings.has(JWKS_URL)) {
             settings.reject(TOKEN_KEY, "or '" + JWKS_URL + "' must be set, and not both");
         }
+        settings.require(
+                AUDIENCE,
+                "the same keys may sign for other services and clusters, so name what a token's 'aud' must hold for this one."
+                        + " The tokens of a cluster that ran without this setting have 'hawser'");
         if (settings.has(JWKS_URL)) {
-            settings.require(
-                    AUDIENCE,
-                    "an identity provider signs for many services with the same keys, so name what a token's 'aud' must hold for this cluster");
             settings.require(
                     ISSUER,
                     "an identity provider may sign for many tenants with the same keys, so name what a token's 'iss' must be");
@@ -76,7 +75,7 @@ public record SecurityConfig(
                 Duration.ofSeconds(
                         settings.number(KEYS_OUTAGE, MIN_OUTAGE_SECONDS, MAX_OUTAGE_SECONDS, DEFAULT_OUTAGE_SECONDS)),
                 settings.text(ISSUER).orElse(null),
-                settings.text(AUDIENCE).orElse(DEFAULT_AUDIENCE),
+                settings.text(AUDIENCE).orElse(""),
                 Roles.from(settings));
     }
 

@@ -79,6 +79,15 @@ class ServerConfigTest {
     }
 
     @Test
+    void keysFromAFileNeedAnAudienceToo() {
+        String file = MINIMAL + "security.token-key = 'keys.json'\n";
+
+        assertThatThrownBy(() -> load(file, Map.of())).hasMessageContaining("'security.token-audience' is missing");
+        assertThatThrownBy(() -> load(file + "security.token-audience = 'port'", Map.of()))
+                .hasMessageNotContaining("audience");
+    }
+
+    @Test
     void keysFromAnIdentityProviderNeedAnAudienceAndAnIssuer() {
         String provider = MINIMAL + "security.jwks-url = 'https://login.example/keys'\n";
 
