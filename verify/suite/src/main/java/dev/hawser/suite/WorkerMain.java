@@ -66,10 +66,15 @@ final class WorkerMain {
 
     /** JUnit's search passes over a class that it cannot load, and says nothing. Here that ends the JVM, which fails the run. */
     private static void loadTestClasses() throws IOException, ClassNotFoundException {
-        try (Stream<Path> files = Files.find(CLASSES, Integer.MAX_VALUE, (file, any) -> file.toString().endsWith("Test.class"))) {
+        try (Stream<Path> files = Files.find(
+                CLASSES, Integer.MAX_VALUE, (file, any) -> file.toString().endsWith("Test.class"))) {
             for (Path file : files.toList()) {
-                String name = CLASSES.relativize(file).toString().replaceFirst("\\.class$", "").replace(File.separatorChar, '.');
-                var unused = Class.forName(name, false, WorkerMain.class.getClassLoader()).getDeclaredMethods();
+                String name = CLASSES.relativize(file)
+                        .toString()
+                        .replaceFirst("\\.class$", "")
+                        .replace(File.separatorChar, '.');
+                var unused = Class.forName(name, false, WorkerMain.class.getClassLoader())
+                        .getDeclaredMethods();
             }
         }
     }

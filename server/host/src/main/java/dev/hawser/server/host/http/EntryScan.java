@@ -77,8 +77,9 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
         private static final long serialVersionUID = 1;
 
         ChangedException() {
-            super("These entries have changed, and the listing is too old to go on as of its moment. Drop its pages and begin again,"
-                    + " or use whole=true or 'hawser export'.");
+            super(
+                    "These entries have changed, and the listing is too old to go on as of its moment. Drop its pages and begin again,"
+                            + " or use whole=true or 'hawser export'.");
         }
     }
 
@@ -110,9 +111,13 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
                     : history.undo(extract, moment);
             return undone.thenCompose(undoing -> {
                 List<Entry> all = entriesIn(Pages.EMPTY.with(extract.objects()).with(undoing.changes));
-                List<Entry> entries = all.stream().filter(entry -> undoing.range.contains(entry.key)).limit(limit).toList();
+                List<Entry> entries = all.stream()
+                        .filter(entry -> undoing.range.contains(entry.key))
+                        .limit(limit)
+                        .toList();
                 boolean isCut = entries.size() == limit && all.size() > limit;
-                KeyRange rest = narrow(selection.after(isCut ? selection.through(entries.get(limit - 1).key) : undoing.range));
+                KeyRange rest =
+                        narrow(selection.after(isCut ? selection.through(entries.get(limit - 1).key) : undoing.range));
                 return entries.isEmpty()
                         ? page(rest, moment, history)
                         : CompletableFuture.completedFuture(new Page(

@@ -32,7 +32,13 @@ final class PastRange {
     private long undoingBytes;
     private long historyBytes;
 
-    PastRange(Feeds feeds, HttpRoom.Claim claim, String share, EntryScan.Moment moment, Extract extract, boolean backwards) {
+    PastRange(
+            Feeds feeds,
+            HttpRoom.Claim claim,
+            String share,
+            EntryScan.Moment moment,
+            Extract extract,
+            boolean backwards) {
         this.feeds = feeds;
         this.claim = claim;
         this.share = share;
@@ -46,7 +52,9 @@ final class PastRange {
         return feeds.startBy(moment.time())
                 .thenCompose(start -> read(HistoryPosition.after(moment.time())))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        failure.getCause() instanceof NotRetainedException ? new EntryScan.ChangedException() : failure));
+                        failure.getCause() instanceof NotRetainedException
+                                ? new EntryScan.ChangedException()
+                                : failure));
     }
 
     private CompletableFuture<EntryScan.Undoing> read(HistoryPosition after) {
@@ -60,9 +68,12 @@ final class PastRange {
                 .thenComposeAsync(
                         page -> {
                             historyBytes += page.records().length();
-                            claim.hold(extract.objects().length() + undoingBytes + page.records().length());
+                            claim.hold(extract.objects().length()
+                                    + undoingBytes
+                                    + page.records().length());
                             page.shares().stream()
-                                    .filter(listed -> listed.name().equals(share) && listed.generation() == moment.generation())
+                                    .filter(listed ->
+                                            listed.name().equals(share) && listed.generation() == moment.generation())
                                     .forEach(listed -> undo(page, listed.id()));
                             return read(page.through());
                         },
@@ -72,7 +83,9 @@ final class PastRange {
     private void undo(HistoryPage page, int shareId) {
         for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
             for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
-                if (next.share() == shareId && !next.deletesShare() && range.contains(next.change().key())) {
+                if (next.share() == shareId
+                        && !next.deletesShare()
+                        && range.contains(next.change().key())) {
                     keep(Rewind.undoing(next));
                 }
             }
@@ -92,6 +105,8 @@ final class PastRange {
     }
 
     private static long bytesOf(Change undoing) {
-        return Reads.BYTES_PER_ITEM + undoing.key().length() + (undoing instanceof Change.Put put ? put.object().length : 0);
+        return (long) Reads.BYTES_PER_ITEM
+                + undoing.key().length()
+                + (undoing instanceof Change.Put put ? put.object().length : 0);
     }
 }
