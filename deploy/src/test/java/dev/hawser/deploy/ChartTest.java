@@ -232,8 +232,8 @@ class ChartTest {
     }
 
     private String secured() throws IOException {
-        return "security: {tlsSecret: tls, tokenAudience: port, tokenIssuer: none, tokenKeys: '" + Files.readString(security.tokenKeys())
-                + "'}\n";
+        return "security: {tlsSecret: tls, tokenAudience: port, tokenIssuer: none, tokenKeys: '"
+                + Files.readString(security.tokenKeys()) + "'}\n";
     }
 
     private Map<String, String> podAnnotations(String values) throws IOException {
