@@ -43,4 +43,4 @@ An update marks its entry as commuting, and each field that it sets as overwritt
 | `storm` | 948 | 1,296 |
 | The same again | 564 | 544 |
 
-A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. We have not found out why, and would look there first. The marks are also a map of boxed hashes, where arrays would do. `storm` shows no cost beyond its noise.
+A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. We have not found out why, and would look there first. `storm` shows no cost beyond its noise.

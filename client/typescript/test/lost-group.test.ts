@@ -158,6 +158,26 @@ test('a call that waits for a lost group does not keep others from the healthy k
   expect(gateway.sent('submit')).toHaveLength(2);
 });
 
+// journal/bugs/the-last-write-is-refused-in-an-outage.md
+test('a write that waits only for the order sits out an outage with the one before it', async () => {
+  const { gateway, hawser, ship } = await start();
+  const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
+  const ended: unknown[] = [];
+  for (const id of ids) void hawser.tryTransact((tx) => ship.put(tx, 'a', id), { id }).then((end) => ended.push(end));
+  await vi.advanceTimersByTimeAsync(10);
+
+  await gateway.pulse(SHIP);
+  await vi.advanceTimersByTimeAsync(100);
+  expect(ended).toEqual([]);
+  await gateway.commit(ids[0], 301);
+  await gateway.pulse();
+  await gateway.opened(REOPEN, SHIP);
+  await gateway.endFrame(400);
+
+  expect(ended).not.toContainEqual(expect.objectContaining({ status: 'refused' }));
+  expect(inOrderSent(gateway, ids)).toEqual(ids);
+});
+
 function inOrderSent({ packets }: ScriptedGateway, ids: readonly string[]): string[] {
   const placeOf = (id: string) => Buffer.concat(packets).indexOf(writeId(new Writer(), id).finish());
   return ids.filter((id) => placeOf(id) >= 0).sort((a, b) => placeOf(a) - placeOf(b));

@@ -7,6 +7,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which of a connection's overlapping writes are sent when. Each call's label is what it writes. */
@@ -52,6 +53,36 @@ class WriteOrderTest extends ClientStory {
         loop.passMillis(400);
 
         assertThat(sent()).containsExactly("x");
+    }
+
+    @Test
+    void aPauseOfTheProcessDoesNotMakeABodySlow() {
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        start("slot", "first");
+        executor = loop;
+        start("slot", "second");
+        assertThat(sent()).isEmpty();
+
+        loop.freezeMillis(400);
+        loop.passMillis(1);
+        bodies.get(0).run();
+
+        assertThat(sent()).containsExactly("first");
+        commitAll();
+        assertThat(sent()).containsExactly("second");
+    }
+
+    @Test
+    void aCallThatWritesManyEntriesKeepsItsPlaceAtEach() {
+        List<String> keys = IntStream.range(0, 20).mapToObj(key -> "slot" + key).toList();
+        var unused = client.runAsync(
+                TransactionOptions.labelled("all"), tx -> keys.forEach(key -> write(tx, "yard", key, "all")));
+        keys.forEach(key -> start(key, key));
+
+        assertThat(sent()).containsExactly("all");
+        commitAll();
+        assertThat(sent()).containsExactlyInAnyOrderElementsOf(keys);
     }
 
     private void start(String key, String text) {

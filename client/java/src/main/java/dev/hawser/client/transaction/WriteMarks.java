@@ -7,14 +7,14 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What a run writes, as the {@link WriteOrder} needs it: the hashes of entries, and of the fields that updates name, each with a mode. */
-record WriteMarks(Map<Long, Mode> byHash) {
-    static final WriteMarks NONE = new WriteMarks(Map.of());
+final class WriteMarks {
+    static final WriteMarks NONE = new WriteMarks();
 
     private static final long FACTOR = 0x9E3779B97F4A7C15L;
 
@@ -30,8 +30,45 @@ record WriteMarks(Map<Long, Mode> byHash) {
         ALONE
     }
 
-    WriteMarks() {
-        this(new HashMap<>());
+    // The loop reads these twice for each call, and another core has written them. So they are an open table, and not a map of boxes.
+    private long[] hashes = new long[8];
+    private @Nullable Mode[] modes = new Mode[8];
+    private int size;
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** Returns the first slot from this one on that has a mark, or -1. */
+    int next(int from) {
+        for (int slot = from; size > 0 && slot < modes.length; slot++) {
+            if (modes[slot] != null) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    long hashAt(int slot) {
+        return hashes[slot];
+    }
+
+    Mode modeAt(int slot) {
+        return Objects.requireNonNull(modes[slot]);
+    }
+
+    @Nullable
+    Mode modeOf(long hash) {
+        return modes[slotOf(hash)];
+    }
+
+    boolean hasAllOf(WriteMarks other) {
+        for (int slot = other.next(0); slot >= 0; slot = other.next(slot + 1)) {
+            if (modeOf(other.hashAt(slot)) == null) {
+                return false;
+            }
+        }
+        return true;
     }
 
     void add(Draft.Touch touch, Part part) {
@@ -60,14 +97,18 @@ record WriteMarks(Map<Long, Mode> byHash) {
 
     /** Returns these marks and one for an entry that a run is fetching, and so may be about to write. */
     WriteMarks withFetched(String share, Key key) {
-        var more = new WriteMarks(new HashMap<>(byHash));
+        var more = alsoIn(this);
         more.mark(hashOf(share, key), Mode.ALONE);
         return more;
     }
 
     WriteMarks alsoIn(WriteMarks other) {
-        var common = new WriteMarks(new HashMap<>(byHash));
-        common.byHash.keySet().retainAll(other.byHash.keySet());
+        var common = new WriteMarks();
+        for (int slot = next(0); slot >= 0; slot = next(slot + 1)) {
+            if (other.modeOf(hashAt(slot)) != null) {
+                common.mark(hashAt(slot), modeAt(slot));
+            }
+        }
         return common;
     }
 
@@ -77,13 +118,46 @@ record WriteMarks(Map<Long, Mode> byHash) {
         }
         if (update instanceof Write.Compute compute) {
             for (Program.Field field : Program.decode(compute.program()).fields()) {
-                byHash.putIfAbsent(mix(entry + 1, field.name()), Mode.COMMUTES);
+                long hash = mix(entry + 1, field.name());
+                if (modeOf(hash) == null) {
+                    mark(hash, Mode.COMMUTES);
+                }
             }
         }
     }
 
     private void mark(long hash, Mode mode) {
-        byHash.merge(hash, mode, (first, second) -> first == second ? first : Mode.ALONE);
+        int slot = slotOf(hash);
+        Mode former = modes[slot];
+        hashes[slot] = hash;
+        modes[slot] = former == null || former == mode ? mode : Mode.ALONE;
+        if (former == null && 4 * ++size > 3 * modes.length) {
+            grow();
+        }
+    }
+
+    private void grow() {
+        long[] formerHashes = hashes;
+        @Nullable Mode[] formerModes = modes;
+        hashes = new long[2 * formerHashes.length];
+        modes = new Mode[hashes.length];
+        for (int from = 0; from < formerHashes.length; from++) {
+            if (formerModes[from] != null) {
+                int slot = slotOf(formerHashes[from]);
+                hashes[slot] = formerHashes[from];
+                modes[slot] = formerModes[from];
+            }
+        }
+    }
+
+    /** Returns the slot that has the hash, or the free one that would take it. */
+    private int slotOf(long hash) {
+        int mask = modes.length - 1;
+        int slot = (int) (hash >>> 32) & mask;
+        while (modes[slot] != null && hashes[slot] != hash) {
+            slot = (slot + 1) & mask;
+        }
+        return slot;
     }
 
     /** It goes by the share's name, since the id of one that is not open may be unknown. */

@@ -29,6 +29,8 @@ final class WriteOrder {
     /** A wave of so many calls is bulk traffic, which further calls join at once. Smaller waves take turns, and so stay in order. */
     private static final int OPEN_WAVE = 8;
 
+    private static final long NEVER = Long.MAX_VALUE;
+
     private final ClientTuning tuning;
     private final WaitForecast forecast;
     private final AtomicLong lastNumber = new AtomicLong();
@@ -62,6 +64,9 @@ final class WriteOrder {
         private int linesAwaited;
         private boolean hasRun;
 
+        /** When later calls stop waiting for its first run. */
+        private long slowAtMicros = NEVER;
+
         /** Leads through the earlier calls of its thread that may not have run. */
         private @Nullable Place before;
 
@@ -85,7 +90,7 @@ final class WriteOrder {
         @Nullable
         Call awaitedRun() {
             Place unrun = unrunBefore();
-            return unrun == null || marks.byHash().isEmpty() ? null : unrun.call;
+            return unrun == null || marks.isEmpty() ? null : unrun.call;
         }
 
         private @Nullable Place unrunBefore() {
@@ -149,8 +154,7 @@ final class WriteOrder {
      * only at those that it has written each time. Else such calls would queue for each other's slots, and hardly any would commit.
      */
     void onWholeRun(Place place, WriteMarks marks) {
-        place.picksOtherEntries |=
-                !marks.byHash().keySet().containsAll(place.written.byHash().keySet());
+        place.picksOtherEntries |= !marks.hasAllOf(place.written);
         place.written = place.picksOtherEntries ? marks.alsoIn(place.written) : marks;
         declare(place, place.written);
     }
@@ -159,20 +163,20 @@ final class WriteOrder {
     void declare(Place place, WriteMarks marks) {
         WriteMarks former = place.marks;
         place.marks = marks;
-        if (!former.byHash().isEmpty()) {
-            former.byHash().forEach((hash, mode) -> {
-                if (marks.byHash().get(hash) != mode) {
-                    remove(place, hash);
-                }
-            });
-        }
-        marks.byHash().forEach((hash, mode) -> {
-            if (former.byHash().get(hash) != mode) {
-                insert(place, hash, mode);
+        for (int slot = former.next(0); slot >= 0; slot = former.next(slot + 1)) {
+            if (marks.modeOf(former.hashAt(slot)) != former.modeAt(slot)) {
+                remove(place, former.hashAt(slot));
             }
-        });
-        changed.forEach(this::advance);
-        changed.clear();
+        }
+        for (int slot = marks.next(0); slot >= 0; slot = marks.next(slot + 1)) {
+            if (former.modeOf(marks.hashAt(slot)) != marks.modeAt(slot)) {
+                insert(place, marks.hashAt(slot), marks.modeAt(slot));
+            }
+        }
+        if (!changed.isEmpty()) {
+            changed.forEach(this::advance);
+            changed.clear();
+        }
         stopAwaitingRunOf(place);
     }
 
@@ -188,13 +192,26 @@ final class WriteOrder {
         unrun.awaitingItsRun.add(place);
     }
 
-    /** Lets the call pass the slow bodies that it waits for. Calls that only wait for room keep their places. */
-    void passSlowBodies(Place place) {
+    /**
+     * Lets the call pass the slow bodies that it waits for. A body's time counts from the first sweep that finds it under way, so that
+     * neither its wait for room nor a pause of the whole process makes it slow.
+     */
+    void passSlowBodies(Place place, long nowMicros) {
         for (Place unrun = place.unrunBefore();
-                unrun != null && !Objects.requireNonNull(unrun.call).awaitsRoom();
+                unrun != null && unrun.slowAtMicros == NEVER && !Objects.requireNonNull(unrun.call).awaitsRoom();
+                unrun = unrun.unrunBefore()) {
+            unrun.slowAtMicros = nowMicros + tuning.slowRunMicros() - tuning.sweepMicros();
+        }
+        for (Place unrun = place.unrunBefore();
+                unrun != null && unrun.slowAtMicros <= nowMicros;
                 unrun = place.unrunBefore()) {
             stopAwaitingRunOf(unrun);
         }
+    }
+
+    /** Takes a call whose first run is put off until there is room. */
+    void onPutOff(Place place) {
+        place.slowAtMicros = NEVER;
     }
 
     /** Returns a call whose wait may be over, or null. */
@@ -210,8 +227,8 @@ final class WriteOrder {
 
     /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. The rule is that of {@link Lines}. */
     long retryAfterMicrosIfRefused(Place place, long nowMicros, long allowedMicros) {
-        for (long hash : place.marks.byHash().keySet()) {
-            Line line = lines.get(hash);
+        for (int slot = place.marks.next(0); slot >= 0; slot = place.marks.next(slot + 1)) {
+            Line line = lines.get(place.marks.hashAt(slot));
             if (line == null || line.isInWave(place) || line.places.get(place) != Mode.ALONE) {
                 continue;
             }
@@ -247,7 +264,7 @@ final class WriteOrder {
                 return;
             }
             soleWriters.remove(hash);
-            line = new Line(sole, Objects.requireNonNull(sole.marks.byHash().get(hash)));
+            line = new Line(sole, Objects.requireNonNull(sole.marks.modeOf(hash)));
             lines.put(hash, line);
         }
         changed.add(hash);
