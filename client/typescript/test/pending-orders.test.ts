@@ -243,20 +243,24 @@ test.for([
   [true, false],
   [false, true],
   [false, false],
-])('a note that waits for an earlier one is shown throughout (first wins: %s, answer first: %s)', async ([wins, answersFirst]) => {
-  const { gateway, views, book } = await booking();
-  const first = await book('a');
-  await book('b');
-  const shownFrom = views.length - 1;
-  const answer = () => (wins ? gateway.commit(first, 200) : gateway.deny(first, 'note', 1, FENCED));
-  const frame = async () => {
-    for (const [i, changes] of wins ? changesOf('a', 200).entries() : []) await gateway.entryOf(first, i + 1, 200, ...changes);
-    await gateway.endFrame(200);
-  };
+])(
+  'a note that waits for an earlier one is shown throughout (first wins: %s, answer first: %s)',
+  async ([wins, answersFirst]) => {
+    const { gateway, views, book } = await booking();
+    const first = await book('a');
+    await book('b');
+    const shownFrom = views.length - 1;
+    const answer = () => (wins ? gateway.commit(first, 200) : gateway.deny(first, 'note', 1, FENCED));
+    const frame = async () => {
+      for (const [i, changes] of wins ? changesOf('a', 200).entries() : [])
+        await gateway.entryOf(first, i + 1, 200, ...changes);
+      await gateway.endFrame(200);
+    };
 
-  for (const step of answersFirst ? [answer, frame] : [frame, answer]) await step();
-  await vi.advanceTimersByTimeAsync(10);
+    for (const step of answersFirst ? [answer, frame] : [frame, answer]) await step();
+    await vi.advanceTimersByTimeAsync(10);
 
-  expect(views.slice(shownFrom).filter(({ note }) => note !== 'b')).toEqual([]);
-  expect(views.at(-1)).toMatchObject({ count: wins ? 2 : 1, queued: wins ? ['a', 'b'] : ['b'] });
-});
+    expect(views.slice(shownFrom).filter(({ note }) => note !== 'b')).toEqual([]);
+    expect(views.at(-1)).toMatchObject({ count: wins ? 2 : 1, queued: wins ? ['a', 'b'] : ['b'] });
+  },
+);

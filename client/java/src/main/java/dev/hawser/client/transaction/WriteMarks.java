@@ -30,7 +30,8 @@ final class WriteMarks {
         ALONE
     }
 
-    // The loop reads these twice for each call, and another core has written them. So they are an open table, and not a map of boxes.
+    // The loop reads these twice for each call, and another core has written them. So they are an open table, and not a
+    // map of boxes.
     private long[] hashes = new long[8];
     private @Nullable Mode[] modes = new Mode[8];
     private int size;

@@ -198,7 +198,9 @@ final class WriteOrder {
      */
     void passSlowBodies(Place place, long nowMicros) {
         for (Place unrun = place.unrunBefore();
-                unrun != null && unrun.slowAtMicros == NEVER && !Objects.requireNonNull(unrun.call).awaitsRoom();
+                unrun != null
+                        && unrun.slowAtMicros == NEVER
+                        && !Objects.requireNonNull(unrun.call).awaitsRoom();
                 unrun = unrun.unrunBefore()) {
             unrun.slowAtMicros = nowMicros + tuning.slowRunMicros() - tuning.sweepMicros();
         }
