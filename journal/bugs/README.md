@@ -515,6 +515,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A lease whose holder dies just after the acquire lasts up to 10 s too long](a-new-lease-outlives-its-dead-holder.md) | none | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A note of the library stops a feed's consumer for good](a-note-stops-a-feeds-consumer.md) | none | broken promise | fixed |
+| [A pause of the process lets a Java write overtake an earlier, quick body](a-pause-lets-a-write-overtake-a-quick-body.md) | a tester | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
@@ -640,6 +641,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
 | [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
+| [The last of several overlapping writes is refused in an outage that the others sit out](the-last-write-is-refused-in-an-outage.md) | a tester | broken promise | fixed |
 | [The console's map jumps during a drag](the-map-jumps-during-a-drag.md) | none | broken promise | fixed |
 | [The npm package's types do not compile without `skipLibCheck`](the-npm-types-do-not-compile.md) | none | broken promise | fixed |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
