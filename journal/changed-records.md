@@ -15,7 +15,7 @@ The first version read the absent note and put it. Two first writers of the same
 The names are now the name of the note's one field, and are written by a `Replace`, which the leader denies only if the object has another field.
 The first version also had one note for each collection, and so refused to refill an emptied map with a key of another length. There is now one for each sequence of types.
 
-Only a name that has moved is refused, so components can still be renamed. Renaming and reordering them all at once cannot be told from renaming. A collection that 0.5.0 wrote is protected from its next put on, and a feed's reader, which has no copy of the note, is not checked.
+Only a name that has moved is refused, so components can still be renamed. Renaming and reordering them all at once cannot be told from renaming. A collection that 0.5.0 wrote is protected from its next put on. A feed's reader [fetches the notes](bugs/a-feed-reads-a-reordered-key.md).
 
 ## A renamed or misspelt field
 

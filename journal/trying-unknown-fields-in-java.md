@@ -8,7 +8,7 @@ This was a short second reading of [the two rules](two-rules-for-unknown-fields.
 | Does a blind delete keep a late field at version 10? | Yes. `UnknownFieldsRaceTest` shows it on simulated servers of that version, and fails without the fallback. No server of 0.5.0 was run. |
 | Do the benchmarks' moves send the guard? | Not by the code. `peak` and the demo delete a key that they have read, and `moves` deletes none. This was not measured. |
 | Is a renamed `String` that reads as null a true limit? | It is without a schema. Nulls are not stored, so the bytes equal those of a newer object whose old field is null. Rule 1 keeps the stored field. |
-| Is the unreadable result of two blind updates a true limit? | It is while they are blind, since no server has the constructor. An update whose object the copy lacks is another matter: a read would cure it, at a price in conflicts. |
-| Is the unchecked order of a key a true limit? | In a collection of 0.5.0 it is, as no names were stored. In a feed it is not, since the reader could fetch the note. That is not built. |
+| Is the unreadable result of two blind updates a true limit? | It is while they are blind, since no server has the constructor. An object of a share that is not open is fetched and tried too, without counting as read, as `UpdateTrialTest` shows. |
+| Is the unchecked order of a key a true limit? | In a collection of 0.5.0 it is, as no names were stored. In a feed it is not, and the reader now [fetches the note](bugs/a-feed-reads-a-reordered-key.md). |
 | Is rule 2's flag too wide? | It only refuses, and a narrower one would let a copy into another collection pass. |
 | Does `asNew` on a Kotlin `data object` lose a field? | It exempts that object from rule 2 for good, as it does any record kept in a constant. Rule 1 counts stored bytes, so by the code nothing stored is removed. |

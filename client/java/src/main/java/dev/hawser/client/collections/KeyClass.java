@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.MappingException;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
@@ -97,6 +98,13 @@ final class KeyClass<K> {
                 hasOwnForm() ? formIn(collection) : null,
                 type,
                 partNames.isEmpty() ? null : new KeyNames(collection, formIn(collection), type, partNames));
+    }
+
+    /** Throws if a share's notes have its parts in another order. */
+    void requireNotedOrder(String share, CollectionKey collection, Pages notes) {
+        if (!partNames.isEmpty() && notes.size() > 0) {
+            new KeyNames(collection, formIn(collection), type, partNames).check(share, notes);
+        }
     }
 
     /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */

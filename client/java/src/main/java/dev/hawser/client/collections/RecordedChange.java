@@ -1,6 +1,7 @@
 package dev.hawser.client.collections;
 
 import dev.hawser.FeedChange;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.raw.Notes;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -17,12 +18,17 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One object before and after a commit of the history, read by the rules of its key alone. */
-public record RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is)
+/** One object before and after a commit of the history, read by the rules of its key, and by its share's notes on keys. */
+public record RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is, Pages keyNotes)
         implements FeedChange {
+    /** Makes one whose share has no notes. */
+    public RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is) {
+        this(share, owner, stored, was, is, Pages.EMPTY);
+    }
+
     /** Returns the net effect of this and a later change to the same object. */
     public RecordedChange then(RecordedChange later) {
-        return new RecordedChange(share, owner, stored, was, later.is);
+        return new RecordedChange(share, owner, stored, was, later.is, keyNotes);
     }
 
     /** An object may have come and gone within the commit, or be one of Hawser's own notes. And a list keeps its order twice, of which one side is enough. */
@@ -67,8 +73,11 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
 
     private <K> boolean hasKey(Class<K> type, Object wanted) {
         KeyClass<K> keys = KeyClass.of(type);
-        return keys.stored() == owner.kind().keyType()
-                && keys.store(owner, type.cast(wanted)).equals(stored);
+        if (keys.stored() != owner.kind().keyType()) {
+            return false;
+        }
+        keys.requireNotedOrder(share, owner, keyNotes);
+        return keys.store(owner, type.cast(wanted)).equals(stored);
     }
 
     @Override
@@ -96,7 +105,9 @@ public record RecordedChange(String share, CollectionKey owner, Key stored, byte
 
     @Override
     public <K> K key(Class<K> type) {
-        return KeyClass.of(type).in(owner, stored);
+        KeyClass<K> keys = KeyClass.of(type);
+        keys.requireNotedOrder(share, owner, keyNotes);
+        return keys.in(owner, stored);
     }
 
     @Override

@@ -32,6 +32,7 @@ public final class FeedReader implements Feed {
     private final Feeds feeds;
     private final ConsumerEntry consumer;
     private final Positions positions;
+    private final KeyNotes keyNotes;
     private final long presentAtOpening;
     private HistoryPosition delivered;
     private HistoryPosition received;
@@ -48,6 +49,7 @@ public final class FeedReader implements Feed {
 
     FeedReader(Feeds feeds, ToProcess.Consumers opened) {
         this.feeds = feeds;
+        keyNotes = new KeyNotes(feeds);
         consumer = opened.consumers().get(0);
         positions = new Positions(opened.history());
         presentAtOpening = opened.time();
@@ -60,7 +62,14 @@ public final class FeedReader implements Feed {
         long untilMicros = feeds.loop().nowMicros() + QUIET_MICROS;
         boolean wasCaughtUp = delivered.covers(presentAtOpening);
         while (true) {
-            FeedBatch batch = take(feeds.waiter().await(() -> askForPage(pageBytes)));
+            ToProcess reply = feeds.waiter().await(() -> askForPage(pageBytes));
+            if (unfinished == null) {
+                keyNotes.forgetIfFull();
+            }
+            if (reply instanceof ToProcess.FeedPage found) {
+                keyNotes.fetchFor(found.page());
+            }
+            FeedBatch batch = take(reply);
             if (!received.isEndOfTime()) {
                 // The page was full. The next one travels while the application works on this.
                 var unused = askForPage(pageBytes);
@@ -128,6 +137,7 @@ public final class FeedReader implements Feed {
     }
 
     private void finish(RecordedCommit commit, List<FeedCommit> commits) {
+        commit.takeNotesFrom(keyNotes);
         commits.add(commit);
         delivered = commit.end();
         unfinished = null;
@@ -178,6 +188,7 @@ public final class FeedReader implements Feed {
         received = position;
         unfinished = null;
         asked = null;
+        keyNotes.forget();
     }
 
     @Override

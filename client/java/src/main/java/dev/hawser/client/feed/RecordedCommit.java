@@ -4,6 +4,7 @@ import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.TransactionId;
 import dev.hawser.client.collections.RecordedChange;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,7 @@ final class RecordedCommit implements FeedCommit {
     private final Positions positions;
     private final HistoryRecord first;
     private final List<Part> parts = new ArrayList<>(1);
+    private final Map<Integer, Pages> keyNotes = new HashMap<>(0);
     private Predicate<RecordedChange> isShown = change -> true;
 
     RecordedCommit(Positions positions, HistoryRecord first) {
@@ -45,6 +48,18 @@ final class RecordedCommit implements FeedCommit {
 
     void add(HistoryRecord record, Map<Integer, String> names) {
         parts.add(new Part(record, names));
+    }
+
+    /** Is called once the commit is whole, in the order of the commits. */
+    void takeNotesFrom(KeyNotes reader) {
+        if (!reader.isEmpty()) {
+            forEachChange((share, next) -> {
+                Pages notes = reader.follow(next);
+                if (notes != null) {
+                    keyNotes.put(next.share(), notes);
+                }
+            });
+        }
     }
 
     long bytes() {
@@ -113,7 +128,7 @@ final class RecordedCommit implements FeedCommit {
                 byte[] before = next.before();
                 changes.merge(
                         new ObjectKey(next.share(), change.key()),
-                        new RecordedChange(share, collection, change.key(), before, change.applyTo(before)),
+                        new RecordedChange(share, collection, change.key(), before, change.applyTo(before), keyNotes.getOrDefault(next.share(), Pages.EMPTY)),
                         RecordedChange::then);
             }
         });

@@ -35,11 +35,16 @@ public final class ShareScan {
     private final Deque<Rest> unread = new ArrayDeque<>();
 
     public ShareScan(Feeds feeds, List<ListedShare> shares, long time, Sink sink, Executor worker) {
+        this(feeds, shares, KeyRange.ORDINARY, time, sink, worker);
+    }
+
+    /** Fetches only these keys of each share. */
+    ShareScan(Feeds feeds, List<ListedShare> shares, KeyRange keys, long time, Sink sink, Executor worker) {
         this.feeds = feeds;
         this.time = time;
         this.sink = sink;
         this.worker = worker;
-        shares.forEach(share -> unread.add(new Rest(share, Selection.of(KeyRange.ORDINARY))));
+        shares.forEach(share -> unread.add(new Rest(share, Selection.of(keys))));
     }
 
     public boolean isDone() {

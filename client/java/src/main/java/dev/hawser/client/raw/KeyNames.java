@@ -1,6 +1,7 @@
 package dev.hawser.client.raw;
 
 import dev.hawser.MappingException;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -66,24 +67,40 @@ public final class KeyNames {
         }
         share.load(Selection.of(key));
         byte[] note = writer == null ? share.base().contents().get(key) : writer.peek(key);
-        if (note != null && !Arrays.equals(note, ownNote) && isReordered(names, namesIn(note))) {
+        if (note != null && contradicts(note)) {
             if (writer != null) {
                 writer.restOn(key);
             }
-            throw new MappingException(
-                    ("The keys of %s:%s have the parts %s, and %s has %s, so it would name other entries."
-                                    + " Restore the order of its components, or use a collection of another name.")
-                            .formatted(
-                                    share.base().name(),
-                                    collection.name(),
-                                    namesIn(note),
-                                    keyClass.getSimpleName(),
-                                    names));
+            throw refusal(share.base().name(), note);
         }
         if (writer != null && isRemote && note != null && writer.writesTo(key).isEmpty()) {
             fitsRemote = true;
         }
         return note != null;
+    }
+
+    /** Does the same with a copy of a share's notes. */
+    public void check(String share, Pages notes) {
+        byte[] note = notes.get(key);
+        if (note != null && contradicts(note)) {
+            throw refusal(share, note);
+        }
+    }
+
+    private boolean contradicts(byte[] note) {
+        return !Arrays.equals(note, ownNote) && isReordered(names, namesIn(note));
+    }
+
+    private MappingException refusal(String share, byte[] note) {
+            return new MappingException(
+                    ("The keys of %s:%s have the parts %s, and %s has %s, so it would name other entries."
+                                    + " Restore the order of its components, or use a collection of another name.")
+                            .formatted(
+                                    share,
+                                    collection.name(),
+                                    namesIn(note),
+                                    keyClass.getSimpleName(),
+                                    names));
     }
 
     /** The names are that of the note's one field, so the leader lets first writers race only if they have the same ones. */

@@ -1,10 +1,14 @@
 package dev.hawser.testkit.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedChange;
+import dev.hawser.Hawser;
+import dev.hawser.HistoryQuery;
+import dev.hawser.MappingException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,6 +18,10 @@ class NotesInFeedsTest extends TwoProcesses {
     record Box(String number, int weightKg) {}
 
     record Slot(String block, int row, int tier) {}
+
+    record Reordered(String block, int tier, int row) {}
+
+    private static final Slot SLOT = new Slot("A", 1, 2);
 
     @Test
     void aConsumerGetsOnlyWhatApplicationsHaveStored() throws Exception {
@@ -25,14 +33,78 @@ class NotesInFeedsTest extends TwoProcesses {
         });
         assertThat(yard.map("$keys", String.class).size(us.snapshot())).isOne();
 
-        Feed feed = us.createFeed("billing", yard.name());
+        assertThat(changesIn(us.createFeed("billing", yard.name())))
+                .extracting(change -> change.after(Box.class))
+                .containsExactly(box, box);
+    }
+
+    @Test
+    void aReorderedKeyIsRefusedWhetherTheNoteIsOlderThanTheFeedOrComesWithIt() throws Exception {
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "X"));
+        try (Hawser stranger = cluster.connect()) {
+            Feed feed = stranger.createFeed("late", yard.name(), Feed.Start.NOW);
+            us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "Y"));
+            FeedChange ofOldNote = nextChangeIn(feed);
+            us.run(tx -> yard.set("taken", Slot.class).add(tx, SLOT));
+            FeedChange ofNewNote = nextChangeIn(feed);
+
+            stranger.run(tx -> List.of(ofOldNote, ofNewNote).forEach(NotesInFeedsTest::assertOnlyASlot));
+        }
+    }
+
+    @Test
+    void alsoInTheHistoryAndInItsQueries() throws Exception {
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "X"));
+        var query = HistoryQuery.of(yard.name());
+
+        assertOnlyASlot(us.history(query.key(SLOT)).toList().get(0).changes().get(0));
+        assertThatThrownBy(() -> us.history(query.key(new Reordered("A", 2, 1))).toList())
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void aFeedFollowsANoteThatIsReplacedAndOutlivesItsShare() throws Exception {
+        Feed feed = us.createFeed("whole", yard.name());
+        var reordered = new Reordered("A", 3, 4);
+        us.run(tx -> yard.set("taken", Slot.class).add(tx, SLOT));
+        us.run(tx -> {
+            yard.set("taken", Slot.class).remove(tx, SLOT);
+            yard.map("$keys", String.class).discard(tx, "taken/set/SII");
+        });
+        us.run(tx -> yard.set("taken", Reordered.class).add(tx, reordered));
+        us.delete(yard.name(), us.locate(yard.name()).id());
+
+        List<FeedChange> changes = new ArrayList<>();
+        while (changes.size() < 3) {
+            changes.addAll(changesIn(feed));
+        }
+        assertOnlyASlot(changes.get(0));
+        assertOnlyASlot(changes.get(1));
+        assertThat(changes.get(2).key(Reordered.class)).isEqualTo(reordered);
+    }
+
+    private static void assertOnlyASlot(FeedChange change) {
+        assertThat(change.key(Slot.class)).isEqualTo(SLOT);
+        assertThatThrownBy(() -> change.key(Reordered.class))
+                .isInstanceOf(MappingException.class)
+                .hasMessageContainingAll("[block, row, tier]", "[block, tier, row]");
+    }
+
+    private static FeedChange nextChangeIn(Feed feed) {
+        List<FeedChange> changes;
+        do {
+            changes = changesIn(feed);
+        } while (changes.isEmpty());
+        return changes.get(0);
+    }
+
+    private static List<FeedChange> changesIn(Feed feed) {
         List<FeedChange> changes = new ArrayList<>();
         FeedBatch batch;
         do {
             batch = feed.next();
             batch.commits().forEach(commit -> changes.addAll(commit.changes()));
         } while (!batch.isCaughtUp());
-
-        assertThat(changes).extracting(change -> change.after(Box.class)).containsExactly(box, box);
+        return changes;
     }
 }

@@ -49,6 +49,31 @@ class UpdateTrialTest extends TwoProcesses {
         assertThat(stored()).isEqualTo(new Window(1, 2));
     }
 
+    /** A built float in a nested record has the key count as read, and fetches nothing. */
+    @Test
+    void alsoIfTheUpdateRestsOnAnObjectThatWasNotFetched() throws Exception {
+        record Place(float latitude) {}
+        record Stop(int berth, Place place) {
+            @SuppressWarnings("UnusedMethod") // The mapper calls it.
+            Stop {
+                if (berth < 0) {
+                    throw new IllegalArgumentException("no berth");
+                }
+            }
+        }
+        us.run(tx -> yard.map("stops", Stop.class).put(tx, "a", new Stop(1, new Place(1))));
+
+        try (Hawser stranger = cluster.connect()) {
+            SharedMap<String, Stop> stops = stranger.remote(yard.name()).map("stops", Stop.class);
+            Update move = Update.set("place", new Place(2));
+
+            assertThatThrownBy(() -> stranger.run(tx -> stops.update(tx, "a", move.andSet("berth", -1))))
+                    .hasMessageContainingAll("stops/a", "no berth");
+            stranger.run(tx -> stops.update(tx, "a", move));
+            assertThat(stranger.<Stop>transact(tx -> stops.require(tx, "a"))).isEqualTo(new Stop(1, new Place(2)));
+        }
+    }
+
     @Test
     void whatItTakesStaysBlind() throws Exception {
         assertNoConflict(

@@ -3,6 +3,7 @@ package dev.hawser.kernel.history;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Counter;
@@ -156,6 +157,10 @@ public record HistoryRecord(HistoryPosition position, Slice bytes, int stampStar
 
         public int share() {
             return share;
+        }
+
+        public Key key() {
+            return cursor.key();
         }
 
         public Change change() {
