@@ -1,5 +1,7 @@
 package dev.hawser.testkit.objects;
 
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
 import dev.hawser.Hawser;
 import dev.hawser.Records;
 import dev.hawser.Share;
@@ -43,6 +45,24 @@ final class RandomEditor {
     private Random random = new Random(0);
     private boolean mayBeRefused;
 
+    /** Each changed copy of the last edit, with the record that it was made from. */
+    private final List<Map.Entry<Object, Object>> copies = new ArrayList<>();
+
+    /** The boxes before and after an edit that was not committed. It is thrown to end the transaction. */
+    static final class Rehearsal extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final transient List<Object> before;
+        final transient List<Object> after;
+        final transient List<Map.Entry<Object, Object>> copies;
+
+        Rehearsal(List<Object> before, List<Object> after, List<Map.Entry<Object, Object>> copies) {
+            this.before = before;
+            this.after = after;
+            this.copies = List.copyOf(copies);
+        }
+    }
+
     @SuppressWarnings("unchecked")
     RandomEditor(Hawser hawser, List<Share> shares, String name, Class<?> boxType) {
         this.hawser = hawser;
@@ -75,6 +95,7 @@ final class RandomEditor {
     void edit(long choices) throws Exception {
         random = new Random(choices);
         mayBeRefused = false;
+        copies.clear();
         switch (random.nextInt(12)) {
             case 0 -> held = pick(maps).get(hawser.snapshot(), pick(KEYS));
             case 1 -> held = hawser.transact(queue::poll);
@@ -84,6 +105,28 @@ final class RandomEditor {
                     edit(tx);
                 });
         }
+    }
+
+    /** Shows what {@link #edit(long)} would do. */
+    Rehearsal rehearse(long choices) {
+        int kind = new Random(choices).nextInt(12);
+        return catchThrowableOfType(Rehearsal.class, () -> hawser.run(tx -> {
+            List<Object> before = boxes(tx);
+            copies.clear();
+            random = new Random(~choices);
+            if (kind == 1) {
+                queue.poll(tx);
+            } else if (kind > 1) {
+                edit(tx);
+            }
+            throw new Rehearsal(before, boxes(tx), copies);
+        }));
+    }
+
+    private List<Object> boxes(Transaction tx) {
+        return Stream.of(maps.get(0).values(tx), maps.get(1).values(tx), list.values(tx), queue.values(tx))
+                .<Object>flatMap(Collection::stream)
+                .toList();
     }
 
     /** Reads first, and then makes its writes in any order. */
@@ -112,7 +155,9 @@ final class RandomEditor {
                 Update update = Update.set(field, changedField(box, field)).andSet("state", random.nextInt(9));
                 writes.add(() -> {
                     if (map.containsKey(tx, key)) {
+                        Object original = map.require(tx, key);
                         map.update(tx, key, update);
+                        copies.add(Map.entry(map.require(tx, key), original));
                     }
                 });
             }
@@ -202,11 +247,13 @@ final class RandomEditor {
             return build(record.getClass(), component -> null);
         }
         mayBeRefused |= rebuilds;
-        return rebuilds
+        Object copy = rebuilds
                 ? build(
                         record.getClass(),
                         component -> component.getName().equals(name) ? value : in(record, component))
                 : Records.with(record, name, value);
+        copies.add(Map.entry(copy, record));
+        return copy;
     }
 
     private Object brandNew(Class<?> record) {

@@ -6,11 +6,16 @@ import dev.hawser.Hawser;
 import dev.hawser.MappingException;
 import dev.hawser.Share;
 import dev.hawser.testkit.TestCluster;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -18,7 +23,7 @@ import org.junit.jupiter.api.TestInstance;
 
 /**
  * An old program moves, swaps and rebuilds at random in one yard, and a new program does the same in an equal one. Each edit by the old
- * one must throw, or leave the yards equal. The property {@code hawser.edits.seeds} says how many yards are tried.
+ * one must throw, or leave the yards equal. It is refused for a removal exactly if it drops a record with unknown parts. The property {@code hawser.edits.seeds} says how many yards are tried.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class RandomEditsTest {
@@ -111,12 +116,14 @@ class RandomEditsTest {
             for (int edit = 0; edit < EDITS_PER_SEED; edit++) {
                 long choices = random.nextLong();
                 String where = "seed " + seed + ", edit " + edit;
+                boolean drops = dropsAnExtendedRecord(newer.rehearse(choices));
                 try {
                     older.edit(choices);
+assertThat(drops).as("%s commits a removal", where).isFalse();
                     newer.edit(choices);
                 } catch (MappingException refusal) {
-                    assertThat(older.mayBeRefused()
-                                    || String.valueOf(refusal.getMessage()).contains("transaction removes"))
+                    boolean isOfARemoval = String.valueOf(refusal.getMessage()).contains("transaction removes");
+                    assertThat(isOfARemoval ? drops : older.mayBeRefused())
                             .as("%s: %s", where, refusal)
                             .isTrue();
                     refused++;
@@ -126,6 +133,45 @@ class RandomEditsTest {
         }
         System.out.printf("%d edits, %d refused%n", SEEDS * EDITS_PER_SEED, refused);
         return SEEDS * EDITS_PER_SEED - refused;
+    }
+
+    /** The first rule: each record with unknown parts that goes is stored again, as it was or as a changed copy. */
+    private static boolean dropsAnExtendedRecord(RandomEditor.Rehearsal edit) {
+        Map<Object, Object> originals = new HashMap<>();
+        UnaryOperator<Object> origin = record ->
+                Stream.iterate(record, Objects::nonNull, originals::get).reduce(record, (copy, its) -> its);
+        for (Map.Entry<Object, Object> copy : edit.copies) {
+            Object one = origin.apply(copy.getKey());
+            Object other = origin.apply(copy.getValue());
+            if (!one.equals(other)) {
+                originals.put(one, other);
+            }
+        }
+        Map<Object, Integer> owed = new HashMap<>();
+        recordsIn(edit.before).forEach(record -> owed.merge(origin.apply(record), 1, Integer::sum));
+        recordsIn(edit.after).forEach(record -> owed.merge(origin.apply(record), -1, Integer::sum));
+        return recordsIn(edit.before).anyMatch(record -> isExtended(record) && owed.getOrDefault(origin.apply(record), 0) > 0);
+    }
+
+    private static Stream<Object> recordsIn(List<Object> boxes) {
+        return boxes.stream()
+                .map(Newer.Box.class::cast)
+                .flatMap(box -> Stream.of(
+                                List.of(box, box.job(), box.seal()),
+                                box.spare().stream().toList(),
+                                box.used(),
+                                box.loose(),
+                                box.checks().keySet())
+                        .<Object>flatMap(Collection::stream));
+    }
+
+    private static boolean isExtended(Object record) {
+        if (record instanceof Newer.Box box) {
+            return box.owner() != null || box.status().compareTo(Newer.Status.LOADED) > 0;
+        } else if (record instanceof Newer.Seal seal) {
+            return seal.sealer() != null;
+        }
+        return !(record instanceof Newer.Job.Lift lift) || lift.crane() != null;
     }
 
     private static Newer.Box box(int seed) {
