@@ -19,7 +19,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One object before and after a commit of the history, read by the rules of its key, and by its share's notes on keys. */
-public record RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is, Pages keyNotes)
+public record RecordedChange(
+        String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is, Pages keyNotes)
         implements FeedChange {
     /** Makes one whose share has no notes. */
     public RecordedChange(String share, CollectionKey owner, Key stored, byte @Nullable [] was, byte @Nullable [] is) {

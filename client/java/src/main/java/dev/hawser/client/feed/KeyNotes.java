@@ -40,7 +40,8 @@ final class KeyNotes {
                 if (!byShare.containsKey(next.share()) && isTuple(next.key())) {
                     missing.computeIfAbsent(
                             next.share(),
-                            id -> ListedShare.of(id, Objects.requireNonNull(page.names().get(id))));
+                            id -> ListedShare.of(
+                                    id, Objects.requireNonNull(page.names().get(id))));
                 }
             }
         }
@@ -48,7 +49,8 @@ final class KeyNotes {
         var sink = new ShareScan.Sink() {
             @Override
             public void onPiece(ListedShare share, Slice puts) {
-                found.put(share.id(), found.getOrDefault(share.id(), Pages.EMPTY).with(puts));
+                found.put(
+                        share.id(), found.getOrDefault(share.id(), Pages.EMPTY).with(puts));
             }
 
             @Override

@@ -128,7 +128,13 @@ final class RecordedCommit implements FeedCommit {
                 byte[] before = next.before();
                 changes.merge(
                         new ObjectKey(next.share(), change.key()),
-                        new RecordedChange(share, collection, change.key(), before, change.applyTo(before), keyNotes.getOrDefault(next.share(), Pages.EMPTY)),
+                        new RecordedChange(
+                                share,
+                                collection,
+                                change.key(),
+                                before,
+                                change.applyTo(before),
+                                keyNotes.getOrDefault(next.share(), Pages.EMPTY)),
                         RecordedChange::then);
             }
         });

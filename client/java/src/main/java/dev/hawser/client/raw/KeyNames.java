@@ -92,15 +92,10 @@ public final class KeyNames {
     }
 
     private MappingException refusal(String share, byte[] note) {
-            return new MappingException(
-                    ("The keys of %s:%s have the parts %s, and %s has %s, so it would name other entries."
-                                    + " Restore the order of its components, or use a collection of another name.")
-                            .formatted(
-                                    share,
-                                    collection.name(),
-                                    namesIn(note),
-                                    keyClass.getSimpleName(),
-                                    names));
+        return new MappingException(
+                ("The keys of %s:%s have the parts %s, and %s has %s, so it would name other entries."
+                                + " Restore the order of its components, or use a collection of another name.")
+                        .formatted(share, collection.name(), namesIn(note), keyClass.getSimpleName(), names));
     }
 
     /** The names are that of the note's one field, so the leader lets first writers race only if they have the same ones. */

@@ -110,17 +110,19 @@ final class RandomEditor {
     /** Shows what {@link #edit(long)} would do. */
     Rehearsal rehearse(long choices) {
         int kind = new Random(choices).nextInt(12);
-        return catchThrowableOfType(Rehearsal.class, () -> hawser.run(tx -> {
-            List<Object> before = boxes(tx);
-            copies.clear();
-            random = new Random(~choices);
-            if (kind == 1) {
-                queue.poll(tx);
-            } else if (kind > 1) {
-                edit(tx);
-            }
-            throw new Rehearsal(before, boxes(tx), copies);
-        }));
+        return catchThrowableOfType(
+                Rehearsal.class,
+                () -> hawser.run(tx -> {
+                    List<Object> before = boxes(tx);
+                    copies.clear();
+                    random = new Random(~choices);
+                    if (kind == 1) {
+                        queue.poll(tx);
+                    } else if (kind > 1) {
+                        edit(tx);
+                    }
+                    throw new Rehearsal(before, boxes(tx), copies);
+                }));
     }
 
     private List<Object> boxes(Transaction tx) {

@@ -119,7 +119,7 @@ class RandomEditsTest {
                 boolean drops = dropsAnExtendedRecord(newer.rehearse(choices));
                 try {
                     older.edit(choices);
-assertThat(drops).as("%s commits a removal", where).isFalse();
+                    assertThat(drops).as("%s commits a removal", where).isFalse();
                     newer.edit(choices);
                 } catch (MappingException refusal) {
                     boolean isOfARemoval = String.valueOf(refusal.getMessage()).contains("transaction removes");
@@ -150,7 +150,8 @@ assertThat(drops).as("%s commits a removal", where).isFalse();
         Map<Object, Integer> owed = new HashMap<>();
         recordsIn(edit.before).forEach(record -> owed.merge(origin.apply(record), 1, Integer::sum));
         recordsIn(edit.after).forEach(record -> owed.merge(origin.apply(record), -1, Integer::sum));
-        return recordsIn(edit.before).anyMatch(record -> isExtended(record) && owed.getOrDefault(origin.apply(record), 0) > 0);
+        return recordsIn(edit.before)
+                .anyMatch(record -> isExtended(record) && owed.getOrDefault(origin.apply(record), 0) > 0);
     }
 
     private static Stream<Object> recordsIn(List<Object> boxes) {
