@@ -164,6 +164,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
 | [A gateway's fast clock makes a restore lack commits](a-fast-gateway-clock-makes-a-restore-lack-commits.md) | none | wrong answer | fixed |
 | [A feed that lives through a recovery gives positions that are then refused](a-feed-keeps-the-old-cluster-after-a-recovery.md) | a trial on real processes | wrong answer | fixed |
+| [A feed read a key whose components were reordered](a-feed-reads-a-reordered-key.md) | 61 | wrong answer | fixed |
 | [A filtered list keeps showing an edit whose transaction was aborted](a-filtered-list-keeps-an-aborted-edit.md) | 51 | wrong answer | fixed |
 | [A restore that has finished is told to make a new cluster](a-finished-restore-is-told-to-make-a-new-cluster.md) | none | wrong answer | fixed |
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
