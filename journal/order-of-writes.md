@@ -27,7 +27,7 @@ An update marks its entry as commuting, and each field that it sets as overwritt
 ## What it costs
 
 - Two blind writes of one entry take two round trips, where they took one. Writes of one entry that alternate between kinds, such as puts and updates, take one each.
-- In Java nobody can know what a body writes before it has run. So a call that writes waits for the first runs of its thread's earlier calls, for 250 ms at most. A thread that starts slow and quick bodies together slows the quick ones by that, unless it declares the slow ones long.
+- In Java nobody can know what a body writes before it has run. So a call that writes waits for the first runs of its thread's earlier calls, for about 250 ms at most. A thread that starts slow and quick bodies together slows the quick ones by that, unless it declares the slow ones long.
 - If the last call fails, the entry ends as one of the wave before it, and not surely as the last of those.
 - Appends and the moves in a list are not ordered.
 
@@ -43,4 +43,32 @@ An update marks its entry as commuting, and each field that it sets as overwritt
 | `storm` | 948 | 1,296 |
 | The same again | 564 | 544 |
 
-A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. We have not found out why, and would look there first. `storm` shows no cost beyond its noise.
+A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. `storm` shows no cost beyond its noise.
+
+On a quiet machine and at full scale, 0.5.0 gave 117,000, 137,000 and 140,000 commits a second with 1.095 attempts. With the order it was 117,000, 133,000 and 110,000 with 1.109.
+
+## Where the further attempts come from
+
+Counters in the client gave these figures for the first 150,000 commits of `moves --scale 0.05`.
+
+| | Without | With |
+|---|---|---|
+| Reruns | 71,569 | 82,044 |
+| Second runs, to see whether a call needs the entries that it would queue for | | 9,113 |
+| Waits for an earlier body, none of them after the first 50,000 commits | | 1,902 |
+| Reruns after such a wait | | 154 |
+| Waits in an entry's line | | 6 |
+
+So the second runs are 87% of the difference, and the wait for earlier bodies is not the cause. A call that has lost keeps its place at its old slot until it has run again, and a later move that picks that slot runs once more. Its first run is not sent. The rule stays, since queueing at once did worse in `CrowdedShareTest`.
+
+We considered leaving out the calls that have read their entry. Validation serializes them, but in any order, so `put(key, {...get(key), text})` would again end as an earlier keystroke.
+
+The marks were a map of boxed hashes, and are now two arrays. The machine was too busy to time that.
+
+## The second reading
+
+It found [a refusal in outages](bugs/the-last-write-is-refused-in-an-outage.md) and [an overtaking after a pause](bugs/a-pause-lets-a-write-overtake-a-quick-body.md). 167 seeds of the simulation passed with both fixes.
+
+The limit of 250 ms stays, and promise 14 now names its conditions. With no limit, a body that waits for a later call would hang both, and one slow body would stop its thread's writes to all keys. With no wait, two quick writes would need no fault to swap. Ending an overtaken call as refused would make the promise free of time, but would fail programs that work today. That has not been tried.
+
+A write also waits behind an earlier one of the same entry that is in flight to a lost group, even if its own share is healthy. That one may still commit, so the order demands it.

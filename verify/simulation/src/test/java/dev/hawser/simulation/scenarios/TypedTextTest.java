@@ -46,21 +46,29 @@ class TypedTextTest {
         "PUT, false", "SET, false", "SET_AND_ADD, false", "READ_AND_PUT, false"
     })
     void textThatIsTypedThroughAFailoverEndsWithItsLastLetter(Way way, boolean isOpen) {
-        for (int seed = 1; seed <= 6; seed++) {
-            var story = new Scenario(Shape.plain(3, 3, 1), seed);
+        for (int seed = 1; seed <= 10; seed++) {
+            // In the later seeds each commit spans two groups, and either may lose its leader.
+            boolean spans = seed > 6;
+            String failing = seed > 8 ? "share1" : "share0";
+            var story = new Scenario(Shape.plain(3, 3, spans ? 2 : 1), seed);
             SimulatedClient office = withNote(story);
-            SimulatedClient page = isOpen ? story.connect("share0") : story.connect("share1");
+            SimulatedClient page = !isOpen ? story.connect("share1") : spans ? story.connect("share0", "share1") : story.connect("share0");
             SharedMap<String, Note> notes =
                     (isOpen ? page.share("share0") : story.await(page.findRemote("share0"))).map("notes", Note.class);
             List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
             for (int letters = 1; letters <= 20; letters++) {
                 if (letters == 10 && seed % 2 == 0) {
-                    story.leaderOf("share0").kill();
+                    story.leaderOf(failing).kill();
                 } else if (letters == 10) {
-                    story.leaderOf("share0").process().pause(Micros.ofSeconds(3));
+                    story.leaderOf(failing).process().pause(Micros.ofSeconds(3));
                 }
                 String text = "x".repeat(letters);
-                calls.add(page.hawser().runAsync(tx -> way.write(tx, notes, text)));
+                calls.add(page.hawser().runAsync(tx -> {
+                    way.write(tx, notes, text);
+                    if (spans) {
+                        page.share("share1").counter("letters").add(tx, 1);
+                    }
+                }));
                 story.passMillis(10L * seed);
             }
 
