@@ -52,7 +52,9 @@ class TypedTextTest {
             String failing = seed > 8 ? "share1" : "share0";
             var story = new Scenario(Shape.plain(3, 3, spans ? 2 : 1), seed);
             SimulatedClient office = withNote(story);
-            SimulatedClient page = !isOpen ? story.connect("share1") : spans ? story.connect("share0", "share1") : story.connect("share0");
+            SimulatedClient page = !isOpen
+                    ? story.connect("share1")
+                    : spans ? story.connect("share0", "share1") : story.connect("share0");
             SharedMap<String, Note> notes =
                     (isOpen ? page.share("share0") : story.await(page.findRemote("share0"))).map("notes", Note.class);
             List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
