@@ -22,3 +22,9 @@ With the queue of `./test`, every test class in the sources had a job in a whole
 |---|---|---|
 | `test_pages_of_one_moment` | It demands the entries of the first page's moment, where it demanded 409 | Stricter. `test_pages_of_a_listing_that_is_too_old` demands the 409 |
 | `ChartTest.secured` | It names an audience | Yes, and leaving that out must fail |
+| `test_pages` | It demands all entries in one answer of `whole=true` | Stricter. It followed `next`, and so passed when the option did nothing |
+| The drill's `jwks` | While the issuer is down, it demands the warning of `status`, where it demanded none | Yes. It still demands that no transaction fails, and that all is well afterwards |
+
+## Seen to fail
+
+With the code broken by hand, these failed: the tests of a missing id, of a resent creation of a share, of consumers, of `--all`, of exit status 3, of a token's expiry, of a page that is cut, and those of the issuer and the audience in `ChartTest` and `ServerConfigTest`. Nobody has yet seen the silent provider's test fail, or the cut-off gateway's, or `onlyTheDirectoryLetsASubjectBackIn`.

@@ -48,7 +48,7 @@ for n in 1 2 3; do await 20 hawser get --connect "port-$n:7400"; done
 kill "$issuer"
 says "token" hawser get --token-file stranger/admin.token
 sleep 60 # The old tokens expire, and the load renews its own.
-whole
+sees "goes on with its last keys" hawser status
 
 step "Take the old key out of the set"
 publish next/token-keys.json

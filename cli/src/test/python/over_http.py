@@ -108,6 +108,7 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(keys(fromJson=9, toJson=9), [])
         self.assertEqual(keys(collection="rows", kind="list"), list(range(500)))
         self.assertEqual(keys(whole="true", backwards="true", toJson=400), list(range(399, -1, -1)))
+        self.assertEqual(len(self.hawser.get("entries", **self.at(whole="true"))["entries"]), 500)
 
     def test_pages_of_one_moment(self) -> None:
         """See journal/bugs/http-pages-show-a-container-twice.md."""
