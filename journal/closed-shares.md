@@ -27,7 +27,7 @@ The number stands for the file, so another file cannot open a share that the fir
 
 A share is closed only at its creation. So a gateway with an old directory either does not know the share, and asks, or refuses too much. Nothing has to be pushed to gateways or awaited, and no session has a copy to take away. The refusal is `UNAVAILABLE`, which clients of 0.5.0 already wait out.
 
-The share also has a note in `$imports`, since a backup is cut in the history and not in the directory. A whole restore closes the shares whose notes say so. A backup whose moment lies between a share's creation and its first note [restores it empty and open](bugs/a-backup-before-a-closed-shares-first-note.md). That is one commit's time for each 256 shares.
+The share also has a note in `$imports`, since a backup is cut in the history and not in the directory. A whole restore closes the shares whose notes say so. A backup whose moment lies between a share's creation and its first note [leaves the share out](bugs/a-backup-before-a-closed-shares-first-note.md).
 
 ## Shares that are in use
 

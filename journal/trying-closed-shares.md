@@ -7,7 +7,7 @@ Somebody who wrote none of it read the changes, and tried them on three real ser
 - [A corrected file revived entries.](bugs/a-corrected-file-revives-entries.md)
 - [Two kinds of table were still misread.](bugs/two-tables-that-were-still-misread.md)
 - [A continuous backup stopped without its consumer.](bugs/a-continuous-backup-stops-without-its-consumer.md)
-- [A backup can miss that a new share is closed.](bugs/a-backup-before-a-closed-shares-first-note.md) This is open.
+- [A backup can miss that a new share is closed.](bugs/a-backup-before-a-closed-shares-first-note.md)
 
 ## What held
 

@@ -29,7 +29,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What applications and copies make of a share that an import has left half filled, or that a restore has brought back. */
 class ClosedSharesTest {
@@ -161,15 +162,24 @@ class ClosedSharesTest {
         assertThat(closedInARestoredCluster("reopened")).isEmpty();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-backup-before-a-closed-shares-first-note.md",
-            withExceptions = AssertionError.class)
-    void aShareThatHasNoNoteYetIsRestoredClosed() {
-        ((HawserClient) hawser).fillAs(Filling.BY_A_RESTORE);
-        hawser.create("yard/new");
+    /** Without a history, the backup is a cut in memory. */
+    @ParameterizedTest
+    @ValueSource(strings = {"64m", "0m"})
+    void aClosedShareThatHasNoNoteYetIsNotRestored(String historySize) {
+        try (var source = TestCluster.start(ClusterPlan.servers(1).setting("history.size", historySize))) {
+            var filler = (HawserClient) source.connect();
+            filler.create("yard/empty");
+            filler.fillAs(Filling.BY_A_RESTORE);
+            filler.create("yard/new");
 
-        assertThat(closedInARestoredCluster("early")).containsExactly("yard/new");
+            hawser("backup", "-c", source.addresses(), backup).succeeded();
+        }
+
+        assertThat(run("restore", backup, "--shares", "yard/new").failed()).contains("has no share");
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), backup).succeeded();
+            assertThat(restored.connect().list("")).containsExactly("yard/empty");
+        }
     }
 
     private List<String> closedInARestoredCluster(String name) {

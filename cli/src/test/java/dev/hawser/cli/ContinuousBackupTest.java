@@ -15,6 +15,8 @@ import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionAbortedException;
 import dev.hawser.cli.backup.BackupFile;
+import dev.hawser.cli.transfer.Filling;
+import dev.hawser.client.HawserClient;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.IndexDefinition;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -134,6 +137,58 @@ class ContinuousBackupTest {
         assertThat(BackupFile.verify(file).consumers())
                 .anyMatch(consumer -> consumer.name().equals("billing"));
         assertThat(BackupFile.verify(file).revocations().all()).containsExactly(thief);
+    }
+
+    @Test
+    void noMomentHasAClosedShareBeforeItsFirstNote() throws Exception {
+        Path empty = folder.resolveSibling("source.backup");
+        List<Instant> early = new ArrayList<>();
+        try (var cluster = TestCluster.start(1)) {
+            cluster.connect().create("yard/empty");
+            hawser("backup", "-c", cluster.addresses(), empty).succeeded();
+            var filler = (HawserClient) cluster.connect();
+            filler.fillAs(Filling.BY_A_RESTORE);
+            filler.create("yard/beforeTheBase");
+            following(cluster, () -> {
+                early.add(Instant.now());
+                filler.create("yard/followed");
+                awaitThePresent();
+                early.add(Instant.now());
+            });
+            early.add(pause());
+            filler.create(List.of("yard/away", "yard/abandoned"));
+            early.add(pause());
+            for (String name : List.of("yard/beforeTheBase", "yard/followed", "yard/away")) {
+                hawser("restore", "-c", cluster.addresses(), empty, "--shares", "yard/empty", "--as", name)
+                        .succeeded();
+                hawser("reopen", "-c", cluster.addresses(), name).succeeded();
+            }
+            following(cluster, () -> {});
+
+            for (Instant moment : early) {
+                assertThat(hawser("restore", "--check", "--at", moment, folder).succeeded())
+                        .contains("in 1 shares");
+            }
+            assertThat(hawser(
+                                    "restore",
+                                    "-c",
+                                    cluster.addresses(),
+                                    "--at",
+                                    early.get(3),
+                                    "--shares",
+                                    "yard/away",
+                                    "--as",
+                                    "copy",
+                                    folder)
+                            .failed())
+                    .contains("has no share");
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), folder).succeeded();
+            assertThat(restored.connect().list(""))
+                    .containsExactly("yard/away", "yard/beforeTheBase", "yard/empty", "yard/followed");
+            assertThat(((HawserClient) restored.connect()).closedShares()).isEmpty();
+        }
     }
 
     @Test

@@ -117,8 +117,9 @@ public final class BackupCommand extends PrintingCommand {
         } catch (NotRetainedException lost) {
             out().println("The history is shorter than the copy took, so all shares are copied at once, in memory.");
         }
-        long history = Futures.await(((HawserClient) hawser).feeds().history());
-        return Cut.takeThrough(history, time, Copies.consumersIn(hawser), hawser, patience)
+        var client = (HawserClient) hawser;
+        long history = Futures.await(client.feeds().history());
+        return Cut.takeThrough(history, time, Copies.consumersIn(hawser), client::closedShares, hawser, patience)
                 .writeTo(path);
     }
 

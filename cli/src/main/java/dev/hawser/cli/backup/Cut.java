@@ -8,8 +8,10 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
@@ -18,10 +20,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,23 +69,35 @@ public final class Cut {
     }
 
     /**
-     * Opens every share, and takes a snapshot. The client must have the admin right, or it would not see them all.
+     * Opens every share of a cluster that has no closed ones, and takes a snapshot. The client must have the admin right, or it would not see them all.
      *
      * @throws IllegalStateException if there was no whole cut within the patience
      */
     public static Cut take(Hawser hawser, Duration patience) {
-        return takeThrough(0, 0, List.of(), hawser, patience);
+        return takeThrough(0, 0, List.of(), List::of, hawser, patience);
     }
 
     /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. */
-    static Cut takeThrough(long history, long time, List<ConsumerEntry> consumers, Hawser hawser, Duration patience) {
+    static Cut takeThrough(
+            long history,
+            long time,
+            List<ConsumerEntry> consumers,
+            Supplier<List<ClosedShare>> closedShares,
+            Hawser hawser,
+            Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         var indexes = new IndexWatch(hawser);
         ShareListing listing = list(hawser);
         long listedAtNanos = System.nanoTime();
         long holdAtNanos = listedAtNanos + HOLD_AFTER.toNanos();
         int timesOvertaken = 0;
+        Set<String> foundClosed = new HashSet<>();
         while (true) {
+            // This comes before the opening, so the copy of a share that is no longer closed has its note.
+            closedShares
+                    .get()
+                    .forEach(closed -> foundClosed.add(ListedShare.qualifiedName(
+                            closed.share().name(), closed.share().generation())));
             openMissing(hawser, listing);
             // Objects may have been moved out of a share just before it was deleted, so a cut without it must be later
             // than that.
@@ -140,8 +156,13 @@ public final class Cut {
                 obstacle = IndexWatch.OBSTACLE;
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
+                // Only its first commit notes that a share is closed, so until then it is left out.
+                List<ShareCopy> kept = copies.stream()
+                        .filter(copy -> copy.pages().size() > 0
+                                || !foundClosed.contains(ListedShare.qualifiedName(copy.name(), copy.generation())))
+                        .toList();
                 return new Cut(
-                        history, snapshot.time(), copies, indexes.indexes(), Copies.revocationsIn(hawser), consumers);
+                        history, snapshot.time(), kept, indexes.indexes(), Copies.revocationsIn(hawser), consumers);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

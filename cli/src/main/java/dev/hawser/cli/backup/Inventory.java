@@ -33,6 +33,7 @@ final class Inventory {
 
     private final RestorePoint moment;
     private final long baseTime;
+    private final Set<Integer> baseIds;
 
     private Dating listedAt;
     private List<IndexDefinition> indexesBefore;
@@ -56,6 +57,7 @@ final class Inventory {
     Inventory(RestorePoint moment, Manifest base) {
         this.moment = moment;
         baseTime = base.time();
+        baseIds = Set.copyOf(base.ids());
         listedAt = new Dating(baseTime, Micros.ofMillis(base.takenAt().toEpochMilli()));
         indexesBefore = base.indexes();
         indexesAfter = indexesBefore;
@@ -122,10 +124,19 @@ final class Inventory {
 
     /** Adds and removes unwritten shares in a spool that has taken the increments up to the moment. */
     void correct(Spool spool) {
+        Map<Integer, Event> creations = eventsByShare(true);
         Map<Integer, Event> deletions = eventsByShare(false);
         for (Event event : events) {
             ListedShare share = event.share();
             if (share == null) {
+                continue;
+            }
+            Event creation = creations.get(share.id());
+            if (!event.comes()
+                    && creation != null
+                    && creation.at().equals(event.at())
+                    && baseIds.contains(share.id())) {
+                // It was created closed, and had its first commit before the base. It may have been emptied since.
                 continue;
             }
             if (event.comes() != moment.follows(event.at())) {

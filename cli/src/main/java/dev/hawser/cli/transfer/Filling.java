@@ -61,7 +61,7 @@ public final class Filling {
         begun = new LoadNote(LoadNote.State.UNFINISHED, run, generations.filler(), Key.EMPTY);
     }
 
-    /** Creates the shares that are missing. Each gets its note at once, so that a backup does not take it for an empty share. */
+    /** Creates the shares that are missing. Each gets its note at once, as a backup has a closed share only from then on. */
     public void begin() {
         createWithNotes(List.copyOf(ids.keySet()), (name, writer) -> {
             String id = idIn(name);

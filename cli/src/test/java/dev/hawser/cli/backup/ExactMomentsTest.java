@@ -86,6 +86,23 @@ class ExactMomentsTest {
         assertThat(folder.restore(folder.at(55), Exactness.COMMITS).indexes()).containsExactly(INDEX);
     }
 
+    @Test
+    void aShareThatWasCreatedClosedAndHasBeenEmptiedIsKept() throws IOException {
+        var emptied = new ListedShare(2, "emptied", 0);
+        var unnoted = new ListedShare(3, "unnoted", 0);
+        List<ListedShare> open = List.of(YARD, emptied);
+        List<Event> events = List.of(
+                new Event(dating(2), true, emptied, null),
+                new Event(dating(2), false, emptied, null),
+                new Event(dating(3), true, unnoted, null),
+                new Event(dating(3), false, unnoted, null));
+        folder.addLog(1, 1, caughtUp(10, open, List.of(), Chronicle.NONE));
+        folder.at(10).writeTo(folder.files().base(2), "*", Exactness.COMMITS);
+        folder.addLog(2, 10, caughtUp(20, open, List.of(), new Chronicle(dating(1), dating(20), events)));
+
+        assertThat(restoreExactly(20).shares()).containsExactly("emptied", "yard");
+    }
+
     /** Each second a share or an index comes or goes, and now and then the backup looks. */
     @ParameterizedTest
     @CsvSource({"1, 100", "2, 100", "3, 100", "4, 3", "5, 3", "6, 3"})

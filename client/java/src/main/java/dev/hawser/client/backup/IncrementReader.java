@@ -75,7 +75,7 @@ public final class IncrementReader {
             Answered reached = ahead.remove();
             wholeAtMicros = reached.askedAtMicros;
             reachedVersion = reached.present.version();
-            list = reached.hasList ? reached.present.shares() : list;
+            list = reached.hasList ? reached.present.openShares() : list;
         }
         List<ListedShare> shares = new ArrayList<>(page.shares());
         Set<Integer> gone = new TreeSet<>();

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>Why nothing is missing.</b> The history is read from a time before the first list, so it has every commit of a share that is
  * created later. And the moment follows a last list, which has no share of the first that was not copied. So those were deleted by then.
+ *
+ * <p>A closed share that has no commit yet is left out, as only its first commit notes that it is closed.
  */
 public final class RollingCopy implements ShareScan.Sink {
     private final Feeds feeds;
@@ -123,7 +125,12 @@ public final class RollingCopy implements ShareScan.Sink {
         if (isDone) {
             spool.add(
                     new Increment(
-                            HistoryPosition.after(time), 0, moment().shares(), true, List.of(), Slice.of(new byte[0])),
+                            HistoryPosition.after(time),
+                            0,
+                            moment().openShares(),
+                            true,
+                            List.of(),
+                            Slice.of(new byte[0])),
                     time);
         }
     }

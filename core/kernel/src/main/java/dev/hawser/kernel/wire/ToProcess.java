@@ -6,6 +6,7 @@ import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
 import dev.hawser.codegen.Wire.Longer;
+import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.codegen.Wire.Via;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -24,6 +25,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.values.KeyForm;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 
 /** What a gateway sends. */
 @Family(Reader.PROCESS)
@@ -307,6 +309,7 @@ public sealed interface ToProcess extends Message {
      * @param latest nothing that was committed or deleted before the shares were listed has a later time
      * @param shares those that are being deleted too. There are none if the version is the known one
      * @param timeOfDayMicros that of the leader whose clock is furthest behind. No commit that was stamped by then is after the latest time
+     * @param closed the ids of the listed shares that are closed
      */
     @Kind(85)
     record Present(
@@ -316,8 +319,15 @@ public sealed interface ToProcess extends Message {
             long latest,
             @Big long version,
             List<ListedShare> shares,
-            @Fixed long timeOfDayMicros)
-            implements ToProcess {}
+            @Fixed long timeOfDayMicros,
+            @OptionalField(1) List<Integer> closed)
+            implements ToProcess {
+        /** Returns the shares that a copy has even if they have no commit. A closed share counts only from its first. */
+        public List<ListedShare> openShares() {
+            Set<Integer> ids = Set.copyOf(closed);
+            return shares.stream().filter(share -> !ids.contains(share.id())).toList();
+        }
+    }
 
     /** Answers {@code Find}. */
     @Kind(91)

@@ -35,7 +35,10 @@ public record Chronicle(Dating after, Dating through, List<Event> events) {
         }
     }
 
-    /** The coming or going of either a share or an index. */
+    /**
+     * The coming or going of either a share or an index. A share's events count only while it has no commit. A closed share comes and goes at
+     * one date, since a backup must not have it before its first commit, which notes that it is closed.
+     */
     public record Event(
             Dating at,
             boolean comes,
@@ -90,7 +93,12 @@ public record Chronicle(Dating after, Dating through, List<Event> events) {
     private static List<Event> eventsOf(Command command, Dating at, Directory before, Directory next) {
         List<Event> events = new ArrayList<>();
         for (int id = before.shares().highestId() + 1; id <= next.shares().highestId(); id++) {
-            events.add(eventOf(Objects.requireNonNull(next.shares().get(id)), at));
+            ShareEntry share = Objects.requireNonNull(next.shares().get(id));
+            Event creation = eventOf(share, at);
+            events.add(creation);
+            if (share.isClosed()) {
+                events.add(new Event(at, false, creation.share, null));
+            }
         }
         if (command.unwrapped() instanceof Command.BeginDelete deletion) {
             ShareEntry share = next.shares().get(deletion.share());

@@ -384,6 +384,9 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
     }
 
     private void tellPresent(ToGateway.AskPresent ask, long version, List<ShareEntry> shares) {
+        List<ShareEntry> matching = shares.stream()
+                .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))
+                .toList();
         Exchange.<ToHistory.Consumers>askEach(
                 exchange.catalog.dataGroups(),
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
@@ -396,14 +399,17 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                                 .max()
                                 .orElseThrow(),
                         version,
-                        shares.stream()
-                                .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))
+                        matching.stream()
                                 .map(share -> new ListedShare(share.id(), share.name(), share.generation()))
                                 .toList(),
                         all.stream()
                                 .mapToLong(ToHistory.Consumers::timeOfDayMicros)
                                 .min()
-                                .orElseThrow()))));
+                                .orElseThrow(),
+                        matching.stream()
+                                .filter(ShareEntry::isClosed)
+                                .map(ShareEntry::id)
+                                .toList()))));
     }
 
     private boolean mayUse(ConsumerEntry consumer) {
