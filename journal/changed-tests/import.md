@@ -25,3 +25,5 @@ The row with `12,19` and `24,512` in `CsvTest.aTableThatLeavesNoDoubtNeedsNoOpti
 | `aFewSwapsMayBeSpreadOverMoreThanACommitHolds` | Looser, as 0.5.0 could import such a file. The changelog lacked an upgrade step for it, and now has one |
 | `aShareIsRestoredWhileAnotherGroupIsDown` | It was weaker. It now places an empty closed share, so the whole fill meets the outage, as in 0.5.0 |
 | `anExportShowsAReferenceAsItWasAtItsMoment` | It failed in every run since `delete` demands an id: the output is flushed twice, and the second flush located a deleted share. It takes the id beforehand, and also demands that the deletion happened |
+
+`ClosedSharesTest.aShareThatHasNoNoteYetIsRestoredClosed`, an expected failure, demanded that such a share come back closed. Its successor demands that it [does not come back](../bugs/a-backup-before-a-closed-shares-first-note.md), from both kinds of full backup, and that an open empty share does. Nobody else has read that change yet.
