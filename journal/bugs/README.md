@@ -145,7 +145,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [TypeScript drops the entry of a nested map whose key is a negative zero](typescript-drops-a-map-entry-under-negative-zero.md) | none | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
 | [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
-| [A backup from just after a closed share's creation restores it empty and open](a-backup-before-a-closed-shares-first-note.md) | none | wrong answer | open |
+| [A backup from just after a closed share's creation restores it empty and open](a-backup-before-a-closed-shares-first-note.md) | none | wrong answer | fixed |
 | [A backup has the indexes of a later moment](a-backup-has-the-indexes-of-a-later-moment.md) | none | wrong answer | fixed |
 | [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
