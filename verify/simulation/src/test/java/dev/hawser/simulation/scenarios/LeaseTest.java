@@ -239,6 +239,30 @@ class LeaseTest {
         assertThat(holder.isTaken()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aHolderKeepsItWhenItChangesItsValueAmidAFailover(int groups) {
+        var story = new Scenario(3, 3, groups);
+        var holder = new Controller(story, Duration.ofSeconds(20));
+        assertThat(holder.tryAcquire()).isTrue();
+        holder.run(tx -> holder.lease.acquire(tx, "idle"));
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+
+        story.leaderOf("share0").cutPower();
+        story.gateway().kill();
+        story.gateway().start();
+        var change = holder.client.hawser().runAsync(tx -> {
+            holder.lease.acquire(tx, "lifting");
+            holder.client.share("share" + (groups - 1)).counter("lifts").add(tx, 1);
+        });
+
+        assertThat(story.await(change)).isInstanceOf(Outcome.Committed.class);
+        assertThat(holder.commit(holder.lease::isHeld)).isTrue();
+        holder.lease.close();
+        story.passMillis(2_000);
+        assertThat(holder.isTaken()).isFalse();
+    }
+
     @Test
     void aRivalKeepsWhatItWritesAfterALook() {
         var story = new Scenario(3, 3, 1);
