@@ -178,6 +178,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [checking-the-promises-8](checking-the-promises-8.md) | Does it keep them with history, indexes, leases and HTTP? |
 | [checking-the-promises-9](checking-the-promises-9.md) | Does the release keep them, with ranges, rolling upgrades, imports, browsers and Spring? |
 | [checking-the-promises-10](checking-the-promises-10.md) | Does it keep them after the fixes for 0.5.0, with Java, TypeScript and HTTP on the same shares? |
+| [checking-the-promises-11](checking-the-promises-11.md) | Does 0.6.0 keep them at 10,000 commits a second, and through its upgrade? |
 | [cut-off-gateways](cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? |
 | [measuring-visibility](measuring-visibility.md) | How is "confirmed and visible" measured without disturbing it? |
 | [instruments](instruments.md) | How are a handoff, its floor and the stages of a commit timed on machines whose clocks do not agree? |

@@ -12,4 +12,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** Only for clients of 0.4.0. Each frame notes the windows of the session's shares, and each catch-up walks their tails. A watcher gets the net change of a share whose doubt is stored again.
 
-**Test.** `WideDoubtsTest`. "Half a commit that came inside a copy is not shown", in `frames.test.ts`, now has a wide doubt too.
+**Test.** `WideDoubtsTest` went with the wire of 0.4.0. "Half a commit that came inside a copy is not shown", in `frames.test.ts`, now has a wide doubt too.
