@@ -2,11 +2,8 @@ package dev.hawser.server.host.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.values.KnownFields;
-import dev.hawser.kernel.values.Values;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -31,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Removals {
     private static final int MAX_NAMES_SHOWN = 500;
-
-    /** The names of more than this could take much of the heap. A larger commit runs again if a rival has written one of its records. */
-    private static final int MAX_BLIND_BYTES = 16 << 10;
 
     /** Says that a write would remove a field that its program does not name. */
     static final class UnknownFieldException extends IllegalArgumentException {
@@ -80,7 +74,7 @@ final class Removals {
     private final Map<Place, Removal> removals = new LinkedHashMap<>();
     private final List<ByteBuffer> queued = new ArrayList<>();
     private final Map<ByteBuffer, ByteBuffer> values = new HashMap<>();
-    private long bytes;
+    private final NamedFields named = new NamedFields();
 
     /** Takes a put, or without an object a delete. With no names, it drops whatever is there. */
     void add(String share, Key key, byte @Nullable [] object, @Nullable FieldNames knows) {
@@ -94,7 +88,6 @@ final class Removals {
         if (object != null) {
             note(object);
         }
-        bytes += knows == null ? 0 : knows.textChars;
     }
 
     /** Takes an append to a list. It replaces nothing, as it is aborted if its key is there. */
@@ -107,7 +100,6 @@ final class Removals {
     }
 
     private ByteBuffer note(byte[] object) {
-        bytes += object.length;
         return values.computeIfAbsent(ByteBuffer.wrap(object), same -> same);
     }
 
@@ -161,16 +153,7 @@ final class Removals {
 
     /** Keeps a write blind. The leader has the run repeated only if a rival has stored a field that the write does not name. */
     private void guard(ShareWriter share, Removal removal) {
-        KnownFields named = bytes <= MAX_BLIND_BYTES ? removal.knows.toTree() : KnownFields.ofRecord();
-        if (bytes <= MAX_BLIND_BYTES && removal.successor != null) {
-            for (var in = new ByteReader(removal.successor); in.hasMore(); in.skipBytes()) {
-                String name = Values.text(in.readSlice());
-                if (!removal.knows.has(name)) {
-                    named.add(name, KnownFields.ofRecord());
-                }
-            }
-        }
-        share.removesOnly(removal.place.key, named.add("", KnownFields.ofRecord()));
+        share.removesOnly(removal.place.key, named.of(removal.knows, removal.successor));
     }
 
     /** Gives each removal that needs a copy one. If that was another's successor, the other then needs a copy in its turn. */
