@@ -601,6 +601,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [Each gateway fetches the key set every second, even when told to wait](key-polling-ignores-a-rate-limit.md) | issue 61 | broken promise | fixed |
+| [Large blind commits over HTTP conflicted with each other](large-blind-http-commits-conflict.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
 | [`locate` of an existing share failed while the directory was down](locate-needs-the-directory.md) | a tester | broken promise | fixed |
