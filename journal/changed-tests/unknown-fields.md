@@ -70,3 +70,15 @@ The changed tests were read against 0.3.0, and every removed test's name is list
 | Tests that a nested or sealed put reads its key | They demand that it is blind, and that a field which arrives meanwhile is kept. |
 | `RandomEditsTest` | Its half with identities is gone. It accepts any refusal of a removal, so `NoFieldIsRemovedTest` now checks which edits must never be refused. |
 | Tests that made an unreadable object by `update` | They demand that this throws, and use a laxer record. |
+
+### Second reading of those
+
+| Test | Verdict |
+|---|---|
+| `RandomEditsTest` | It was looser. The new program now rehearses each edit, and a model computes whether it drops a record with unknown parts. Such an edit must not commit, and no other may be refused for a removal. That held for 4,000 edits, of which 3,126 were refused. A refusal by the second rule is accepted for any edit that builds a record, as before. |
+| `UnknownFieldsTest` | It is as strict. Each merge became a refusal, and races also demand the unchanged object. The expected failure became `aMoveInTwoTransactionsIsRefusedAtItsDelete`. `aDeleteBesideABuiltRecordOfAnotherTypeStaysBlind` demanded a blind delete of an unknown field, which is now a loss. |
+| `EveryPathTest` | It is stricter. It demands that every record survives, and says exactly which races are refused. |
+| `VersionsTest` | It is as strict. One test no longer demands an unchanged preview after a refusal, since the first rule refuses the whole run at its end. |
+| `FirstUnknownFieldTest`, `ObjectVersionTest`, `KotlinTest`, `UnknownChoiceTest`, `ObjectsTest`, `SamplesTest` | They are as strict. They use `discard`, `overwrite`, `asNew` or `Records.with` where the rules ask for that, with the same stored results. |
+| `TypesTest`, `WrongTypesTest` | They are stricter. A sealed put must not conflict, and an index must throw for an unreadable object. |
+| `VectorsTest`, `TrueAnswersTest`, `CookbookTest`, `StaleJudgementTest` | Only calls were adapted. |
