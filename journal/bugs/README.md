@@ -477,6 +477,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call that waited for a dead group was aborted as a conflict](a-dead-group-is-reported-as-a-conflict.md) | a tester | broken promise | fixed |
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
+| [A blind write that the leader denied could starve](a-denied-blind-write-starves.md) | 61 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
 | [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | not reproduced |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
