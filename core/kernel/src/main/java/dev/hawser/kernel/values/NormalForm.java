@@ -22,6 +22,8 @@ public final class NormalForm {
     /** A decimal of so many digits survives the way to a double and back. */
     private static final int SAFE_DOUBLE_DIGITS = 15;
 
+    private static final int MOST_DOUBLE_DIGITS = 17;
+
     private NormalForm() {}
 
     /** What is malformed, or of an unknown kind, stays as it is. */
@@ -64,9 +66,16 @@ public final class NormalForm {
             return Values.ofLong(plain.longValue());
         }
         double nearest = plain.doubleValue();
-        return Double.isFinite(nearest) && shortestOf(nearest).compareTo(plain) == 0
-                ? Values.ofDouble(nearest)
-                : Values.ofDecimal(plain);
+        return isPrintedAs(nearest, plain) ? Values.ofDouble(nearest) : Values.ofDecimal(plain);
+    }
+
+    /** The count of digits mostly tells, which spares a replica's loop the long division. */
+    private static boolean isPrintedAs(double nearest, BigDecimal plain) {
+        if (!Double.isFinite(nearest) || plain.precision() > MOST_DOUBLE_DIGITS) {
+            return false;
+        }
+        return (plain.precision() <= SAFE_DOUBLE_DIGITS && Math.abs(nearest) >= Double.MIN_NORMAL)
+                || shortestOf(nearest).compareTo(plain) == 0;
     }
 
     /** The digits of {@link Double#toString} depend on the JDK, and all servers must agree. */
