@@ -24,6 +24,7 @@ import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -288,6 +289,32 @@ class ContinuousBackupTest {
             assertThatThrownBy(() -> hawser.run(tx -> slots.put(tx, "b", new Box("MSKU1"))))
                     .isInstanceOf(TransactionAbortedException.class);
             assertThat(hawser.find("numbers", "MSKU1")).hasSize(3);
+        }
+    }
+
+    @Test
+    void twoFormsOfOneNumberUnderAUniqueIndexAreBothRestored() throws Exception {
+        record Whole(int kg) {}
+        record Exact(BigDecimal kg) {}
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(1))) {
+            Hawser hawser = cluster.connect();
+            Share yard = hawser.create("yard");
+            hawser.run(tx -> yard.map("slots", Whole.class).put(tx, "a", new Whole(5)));
+            hawser.run(tx -> yard.map("slots", Exact.class).put(tx, "b", new Exact(new BigDecimal("5.00"))));
+            following(
+                    cluster,
+                    () -> hawser(
+                            "index", "create", "-c", cluster.addresses(), "--unique", "kg", "yard", "slots", "kg"));
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), folder).succeeded();
+
+            Hawser hawser = restored.connect();
+            SharedMap<String, Exact> slots = hawser.open("yard").map("slots", Exact.class);
+            assertThat(hawser.find("kg", 5)).hasSize(2);
+            assertThat(slots.get(hawser.snapshot(), "b")).isEqualTo(new Exact(new BigDecimal("5.00")));
+            assertThatThrownBy(() -> hawser.run(tx -> slots.put(tx, "c", new Exact(new BigDecimal("5.0")))))
+                    .isInstanceOf(TransactionAbortedException.class);
         }
     }
 

@@ -110,6 +110,20 @@ class TroubledStormTest {
         assertThat(CollectionKey.describe(hottest.get(0).key())).contains("hot");
     }
 
+    @Test
+    void theStatusBlamesTheObjectThatIsReadAndNotThoseThatHaveOneWriter() {
+        new Writers(story, 4).repeat("copy", (writer, tx) -> {
+            long seen = writer.share("share0").counter("hot").get(tx);
+            writer.share("share0").counter("copy of " + writer.client.name()).set(tx, seen);
+        });
+        story.passMillis(500);
+
+        assertThat(story.cluster.status().hottest())
+                .singleElement()
+                .satisfies(hottest ->
+                        assertThat(CollectionKey.describe(hottest.key())).contains("hot"));
+    }
+
     /** A transaction's second run is the one under its turn. */
     private CompletableFuture<? extends Outcome<?>> strikeDuringItsTurn(Consumer<SimulatedProcess> blow) {
         var struck = new CompletableFuture<Boolean>();
