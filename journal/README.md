@@ -25,6 +25,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [filtered-feeds](filtered-feeds.md) | How is a gateway fed only the shares that it holds? |
 | [closed-times](closed-times.md) | Who must wait for an undecided commit? |
 | [pledges](pledges.md) | How can a leader close time without logging it? |
+| [leaders-term](leaders-term.md) | How does all of a leader's work end with its term, and how does the simulation reach full batches and large answers? |
 | [client-views](client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? |
 | [cost-of-a-commit](cost-of-a-commit.md) | Where do a commit's microseconds go, and which of them could be saved? |
 | [waves](waves.md) | Where do a busy commit's milliseconds go, and why do cheaper replicas not shorten them? |
@@ -46,6 +47,7 @@ things are now. Figures are from the code of their day, often on a busy machine,
 | [calls-that-destroy](calls-that-destroy.md) | Which plain calls destroyed data in silence, and what do they do now? |
 | [typescript-client](typescript-client.md) | What changes when the client runs in a browser? |
 | [lookups](lookups.md) | How is data used without opening it, and indexed? |
+| [numbers-by-value](numbers-by-value.md) | When are two numbers one value in an index, and why need servers not switch together? |
 | [leases](leases.md) | How is a lease kept without commits, and who counts its silence? |
 | [ranges](ranges.md) | How is a range of a share opened? |
 | [timing-each-call](timing-each-call.md) | Does any call grow faster than its job? |

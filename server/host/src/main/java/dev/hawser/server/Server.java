@@ -143,7 +143,7 @@ public final class Server {
         var clockFile = new ClockFile(world.disk(), diskChores);
         long savedTime = clockFile.load();
         clock.observe(savedTime);
-        paths = new Paths(world.mesh(), loop::nowMicros, settings.silence());
+        paths = new Paths(world.mesh(), loop::nowMicros, settings.silence(), world.sizes());
         courier = new Courier(paths, loop, clock);
         heapWatch = new HeapWatch(self.id(), heap, paths.liveness());
 

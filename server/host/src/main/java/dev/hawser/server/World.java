@@ -6,6 +6,7 @@ import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 
 /** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
@@ -64,4 +65,8 @@ public interface World {
 
     /** Measures the process. It is called on a loop that may block. */
     Usage usage();
+
+    default Sizes sizes() {
+        return Sizes.SHIPPED;
+    }
 }

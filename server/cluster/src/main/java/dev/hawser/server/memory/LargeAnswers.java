@@ -22,11 +22,7 @@ import org.jspecify.annotations.Nullable;
  * questions wait in their order, unanswered, and a repeat keeps the place of its original.
  */
 public final class LargeAnswers {
-    /** The mesh tracks only messages of this size. */
-    public static final int LEAST_BYTES = Mesh.LARGE_MESSAGE_BYTES;
 
-    private static final int BYTES_PER_LANE = 1 << 20;
-    private static final int MAX_WAITING = 4_096;
     private static final int TIME_SHARE = 3;
     private static final int MISSED_REPEATS = 3;
     private static final long BURST_MICROS = Micros.ofMillis(20);
@@ -42,6 +38,7 @@ public final class LargeAnswers {
     private final Loop loop;
     private final Predicate<Mailbox> isCarrying;
     private final Silence silence;
+    private final Sizes sizes;
     private final LongSupplier roomBytes;
     private final Map<Question, Waiting> waiting = new LinkedHashMap<>();
 
@@ -59,11 +56,18 @@ public final class LargeAnswers {
      * @param isCarrying see {@link Mesh#isCarrying}
      * @param roomBytes how much may be on its way to all lanes together
      */
-    public LargeAnswers(Loop loop, Predicate<Mailbox> isCarrying, Silence silence, LongSupplier roomBytes) {
+    public LargeAnswers(
+            Loop loop, Predicate<Mailbox> isCarrying, Silence silence, Sizes sizes, LongSupplier roomBytes) {
+        this.sizes = sizes;
         this.loop = loop;
         this.isCarrying = isCarrying;
         this.silence = silence;
         this.roomBytes = roomBytes;
+    }
+
+    /** Returns the size from which an answer is large. */
+    public int leastBytes() {
+        return sizes.of(Size.LARGE_ANSWER_BYTES);
     }
 
     /** Tells whether the question waits already, or its answer is on the way. */
@@ -81,7 +85,7 @@ public final class LargeAnswers {
         if (question.equals(called) || (waiting.isEmpty() && hasRoomFor(question.lane))) {
             return true;
         }
-        if (waiting.size() < MAX_WAITING) {
+        if (waiting.size() < sizes.of(Size.WAITING_READS)) {
             waiting.put(question, new Waiting(retry, loop.nowMicros(), loop.nowMicros()));
             lookAgainSoon();
         }
@@ -90,7 +94,7 @@ public final class LargeAnswers {
 
     /** Takes an answer of any size, and the time at which its making began. */
     public void onSent(Question question, long bytes, long beganMicros) {
-        if (bytes >= LEAST_BYTES) {
+        if (bytes >= leastBytes()) {
             long now = loop.nowMicros();
             underWay.merge(question, new Sent(bytes, now), (earlier, again) -> new Sent(earlier.bytes + bytes, now));
             long restMicros = Math.min(silence.resendMicros(), TIME_SHARE * (now - beganMicros));
@@ -113,7 +117,7 @@ public final class LargeAnswers {
             toAll += answer.getValue().bytes;
             toLane += answer.getKey().lane.equals(lane) ? answer.getValue().bytes : 0;
         }
-        return toLane < BYTES_PER_LANE
+        return toLane < sizes.of(Size.LARGE_ANSWERS_BYTES_PER_LANE)
                 && toAll <= roomBytes.getAsLong()
                 && busyUntilMicros < loop.nowMicros() + BURST_MICROS;
     }

@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Merges;
+import dev.hawser.server.memory.Sizes;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -29,6 +30,7 @@ import java.util.function.Predicate;
 public final class Paths implements Mesh {
 
     private final Silence silence;
+    private final Sizes sizes;
     private final Mesh direct;
     private final LongSupplier monotonicMicros;
     private final Liveness liveness;
@@ -54,11 +56,20 @@ public final class Paths implements Mesh {
     private record Relayed(int from, Mailbox to) {}
 
     public Paths(Mesh direct, LongSupplier monotonicMicros, Silence silence) {
+        this(direct, monotonicMicros, silence, Sizes.SHIPPED);
+    }
+
+    public Paths(Mesh direct, LongSupplier monotonicMicros, Silence silence, Sizes sizes) {
+        this.sizes = sizes;
         this.silence = silence;
         this.direct = direct;
         this.monotonicMicros = monotonicMicros;
         liveness = new Liveness(direct.self(), monotonicMicros, silence);
         leaders = new Leaders(monotonicMicros, silence);
+    }
+
+    public Sizes sizes() {
+        return sizes;
     }
 
     public Liveness liveness() {

@@ -20,7 +20,11 @@ class LargeAnswersTest {
     private final Set<Mailbox> stalled = new HashSet<>(Set.of(SLOW));
     private final List<Integer> answered = new ArrayList<>();
     private final LargeAnswers answers = new LargeAnswers(
-            loop, stalled::contains, new Silence(Micros.ofMillis(100), Micros.ofMillis(250)), () -> 10 << 20);
+            loop,
+            stalled::contains,
+            new Silence(Micros.ofMillis(100), Micros.ofMillis(250)),
+            Sizes.SHIPPED,
+            () -> 10 << 20);
 
     @Test
     void aStalledLaneGetsNoMoreAndHoldsUpNoOther() {

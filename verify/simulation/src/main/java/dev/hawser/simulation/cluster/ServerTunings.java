@@ -6,8 +6,12 @@ import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.ServerSettings;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
+import dev.hawser.server.memory.Size;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.world.Dice;
+import java.util.EnumMap;
+import java.util.Map;
 
 /**
  * Draws a server's tunables from far below their defaults to far above them. Such a cluster may crawl, but must give no wrong answer.
@@ -23,6 +27,31 @@ final class ServerTunings {
                 .withReplication(drawReplication(usual.replication(), silence, dice))
                 .withStore(drawStore(usual.store(), dice))
                 .withGateway(drawGateway(usual.gateway(), dice));
+    }
+
+    /** Draws every size. Those at which work is dropped, or waits for a tick, are drawn only if the cluster may stall. */
+    static Sizes drawSizes(Dice dice, boolean mayStall) {
+        Map<Size, Integer> drawn = new EnumMap<>(Size.class);
+        // Some paths are taken only if several sizes are small together.
+        int usualMost = dice.oneOf(8, 200, 200);
+        for (Size size : Size.values()) {
+            boolean stalls = switch (size) {
+                case FEED_WINDOW_BYTES,
+                        QUEUED_COMMANDS,
+                        BUNDLED_ATTEMPTS,
+                        WAITING_READS,
+                        VOTE_EXCHANGES,
+                        OPEN_COPIES,
+                        VOTES_AT_FOLLOWER_BYTES -> true;
+                default -> false;
+            };
+            if (mayStall || !stalls) {
+                // A message here has some tens of bytes, and a queue a few items.
+                int most = Math.min(size.shipped(), dice.chance(0.2) ? Integer.MAX_VALUE : usualMost);
+                drawn.put(size, (int) dice.scaled(1, most));
+            }
+        }
+        return size -> drawn.getOrDefault(size, size.shipped());
     }
 
     /** The order of the thresholds leaves the period of probes little freedom beside the tick. */

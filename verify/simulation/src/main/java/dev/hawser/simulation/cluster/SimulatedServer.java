@@ -18,6 +18,7 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Releases;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.store.history.HistorySettings;
@@ -349,6 +350,11 @@ public final class SimulatedServer {
         public void locate(int server, String address) {
             Violation.require(
                     address.startsWith(hostOf(server) + ':'), () -> "server " + server + " is not at " + address);
+        }
+
+        @Override
+        public Sizes sizes() {
+            return cluster.nextSizes();
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.ToGroup;
 import java.util.LinkedHashSet;
@@ -12,11 +13,6 @@ import java.util.Set;
 
 /** Joins the attempts that a lane sends to one group, in one pass of its loop, into a {@link ToGroup.Bundle}. */
 final class Bundler {
-    /** The mesh would ask for a receipt for a parcel of twice this size. */
-    private static final int FULL_BYTES = 16 << 10;
-
-    /** Behind so many earlier attempts, as in a paced group, a bundle mostly has to wait for its batch anyway. */
-    private static final int MANY_AWAITED = 8;
 
     private final int group;
     private final GroupLoad load;
@@ -40,7 +36,9 @@ final class Bundler {
 
     /** Takes an attempt that rests on the hub's own bookmark. A process's could be forged, and would then stop the whole bundle. */
     void add(Bookmark fed, ToGroup.Validate message) {
-        if (fed.era() != bookmark.era() || message.storeSet() != storeSet || attempts.size() >= FULL_BYTES) {
+        if (fed.era() != bookmark.era()
+                || message.storeSet() != storeSet
+                || attempts.size() >= routes.sizes().of(Size.FULL_BUNDLE_BYTES)) {
             send();
         }
         if (count++ == 0) {
@@ -78,7 +76,8 @@ final class Bundler {
             var bundle =
                     new ToGroup.Bundle(routes.lane(), List.copyOf(movedIn), after, storeSet, count, attempts.toSlice());
             Message message = ToGroup.Given.of(List.of(bookmark), bundle);
-            if (routes.isPaced(group) || load.awaited() - count >= MANY_AWAITED) {
+            if (routes.isPaced(group)
+                    || load.awaited() - count >= routes.sizes().of(Size.MANY_AWAITED)) {
                 routes.sendUnhurried(group, message);
             } else {
                 routes.send(group, message);

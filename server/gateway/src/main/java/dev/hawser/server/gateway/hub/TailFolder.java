@@ -3,6 +3,8 @@ package dev.hawser.server.gateway.hub;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.server.memory.Size;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.LinkedHashMap;
@@ -15,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  * folded in batches because each new base copies the pages that it touches.
  */
 final class TailFolder {
-    private static final int CHANGES_PER_SLICE = 128;
 
     private final Loop loop;
+    private final Sizes sizes;
     private final Map<HeldShare, Fold> folds = new LinkedHashMap<>();
     private final ChangeQueue queue =
             new ChangeQueue(unused -> Objects.requireNonNull(this.folding).objects());
     private @Nullable HeldShare folding;
     private boolean isSlicePosted;
 
-    TailFolder(Loop loop) {
+    TailFolder(Loop loop, Sizes sizes) {
+        this.sizes = sizes;
         this.loop = loop;
     }
 
@@ -64,7 +67,7 @@ final class TailFolder {
 
     private void runSliceOf(Fold fold) {
         folding = fold.share;
-        if (fold.runSlice(queue)) {
+        if (fold.runSlice(queue, sizes.of(Size.CHANGES_PER_FOLD_SLICE))) {
             folds.remove(fold.share);
         }
         folding = null;
@@ -91,12 +94,12 @@ final class TailFolder {
         }
 
         /** Does some of the work, and tells whether that was the last of it. */
-        boolean runSlice(ChangeQueue queue) {
+        boolean runSlice(ChangeQueue queue, int mostChanges) {
             if (share.isDiscarded()) {
                 return true;
             }
             ShareObjects objects = share.objects();
-            foldSome(queue);
+            foldSome(queue, mostChanges);
             if (position < end || log.hasMore()) {
                 return false;
             }
@@ -105,9 +108,9 @@ final class TailFolder {
             return true;
         }
 
-        private void foldSome(ChangeQueue queue) {
+        private void foldSome(ChangeQueue queue, int mostChanges) {
             byte[] array = entries.encoded().array();
-            for (int changes = 0; changes < CHANGES_PER_SLICE && (position < end || log.hasMore()); ) {
+            for (int changes = 0; changes < mostChanges && (position < end || log.hasMore()); ) {
                 if (position < end) {
                     position = queue.add(share.tap().share(), time, array, position, end);
                     changes++;

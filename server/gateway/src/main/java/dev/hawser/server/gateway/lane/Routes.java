@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
@@ -52,6 +53,10 @@ public final class Routes {
 
     public Silence silence() {
         return paths.silence();
+    }
+
+    public Sizes sizes() {
+        return paths.sizes();
     }
 
     public Trace trace() {

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.shares.ShareCopy;
@@ -36,13 +37,9 @@ import org.jspecify.annotations.Nullable;
  * rest is cut from a frozen share. Such copies take turns, unless there is room for several.
  */
 public final class Copies {
-    private static final int MAX_OPEN = 256;
     private static final int LAPSE_TICKS = 100;
     private static final int MAX_CHUNK_BYTES = 128 << 10;
     private static final int BUSY_BYTES_PER_MICRO = 32;
-
-    /** A group is busy while its feed carries this much between two ticks, which is about a hundred small commits. */
-    private static final int BUSY_FEED_BYTES = 16 << 10;
 
     private final GroupContext context;
     private final GroupState state;
@@ -128,10 +125,10 @@ public final class Copies {
     }
 
     private void open(OpenCopy copy) {
-        if (open.size() >= MAX_OPEN) {
+        if (open.size() >= context.sizeOf(Size.OPEN_COPIES)) {
             dropOneAbandoned();
         }
-        if (open.size() < MAX_OPEN) {
+        if (open.size() < context.sizeOf(Size.OPEN_COPIES)) {
             open.put(copy.id, copy);
         }
     }
@@ -186,7 +183,7 @@ public final class Copies {
 
     /** Does the periodic work, ten times a second. */
     public void tick() {
-        busy = fedBytes >= BUSY_FEED_BYTES;
+        busy = fedBytes >= context.sizeOf(Size.BUSY_FEED_BYTES);
         fedBytes = 0;
         open.values()
                 .removeIf(copy -> context.nowMicros() - copy.askedAtMicros

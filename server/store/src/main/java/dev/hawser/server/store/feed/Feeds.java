@@ -5,6 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.FeedEntries;
 import dev.hawser.server.peers.FeedFilter;
@@ -30,10 +31,6 @@ import java.util.function.Supplier;
  * other hubs get the steps of a few milliseconds in one packet.
  */
 public final class Feeds {
-    /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
-    private static final int WINDOW_BYTES = 1 << 20;
-
-    private static final int MAX_UNFILTERED_BYTES = WINDOW_BYTES / 4;
 
     /** The hubs at which nobody waits are looked at this often, and each skips a turn after it has been hurried. */
     private static final int UNHURRIED_LINGERS = 2;
@@ -183,7 +180,7 @@ public final class Feeds {
             } else if (step == null) {
                 context.sendToHub(receiver.server, startFor(receiver));
                 receiver.acknowledge(state.index());
-            } else if (receiver.unacknowledgedBytes < WINDOW_BYTES) {
+            } else if (receiver.unacknowledgedBytes < context.sizeOf(Size.FEED_WINDOW_BYTES)) {
                 invariant(
                         step.index() <= state.index(),
                         "step %s is fed, but only %s is applied",
@@ -212,7 +209,7 @@ public final class Feeds {
         if (leads
                 && context.isSoleGroup()
                 && receiver.server == context.courier().self()
-                && step.entries().length <= MAX_UNFILTERED_BYTES) {
+                && step.entries().length <= context.sizeOf(Size.FEED_WINDOW_BYTES) / 4) {
             return Slice.of(step.entries());
         }
         return parsed.computeIfAbsent(step.index(), unused -> new FeedEntries(step.entries()))

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
@@ -13,8 +14,6 @@ import java.util.function.BooleanSupplier;
  * <p>It answers no question. It may be behind by any amount, so a bookmark that it lacks means nothing. The hub itself compares the eras.
  */
 public final class FollowerFeeds {
-    /** Hubs soon leave a follower that lags, and the leader then sends their votes again. */
-    private static final int MAX_HELD_BYTES = 4 << 20;
 
     private static final int OVERHEAD_BYTES = 64;
 
@@ -43,7 +42,8 @@ public final class FollowerFeeds {
         } else if (message instanceof ToGroup.FedBy fedBy
                 && fedBy.source() != context.courier().self()) {
             feeds.stopFeeding(server);
-        } else if (message instanceof ToGroup.PassOn passOn && heldBytes < MAX_HELD_BYTES) {
+        } else if (message instanceof ToGroup.PassOn passOn
+                && heldBytes < context.sizeOf(Size.VOTES_AT_FOLLOWER_BYTES)) {
             held.add(passOn);
             heldBytes += OVERHEAD_BYTES + passOn.votes().length();
             passOn();

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
@@ -14,7 +15,6 @@ import java.util.Deque;
  * time. So an answer waits until the writers that were prepared at the question are decided or parked.
  */
 public final class LatestTimes {
-    private static final int MAX_WAITING = 4096;
 
     private record Question(int server, long poll, long highestProposal) {}
 
@@ -35,7 +35,7 @@ public final class LatestTimes {
                 highestProposal = Math.max(highestProposal, prepared.proposal());
             }
         }
-        if (waiting.size() < MAX_WAITING) {
+        if (waiting.size() < context.sizeOf(Size.WAITING_READS)) {
             waiting.add(new Question(server, poll, highestProposal));
         }
         if (state.last() - state.closed().lowest() > context.paths().silence().tickMicros() / 2) {

@@ -157,7 +157,7 @@ public final class HistoryService {
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
         readers = new ReadersLine(loop, silence);
-        largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), () -> roomInHeap);
+        largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), paths.sizes(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);
         poll = new HoldingsPoll(loop, paths, catalog, this::send);
         notes = new SpareNotes(disk);
@@ -479,7 +479,7 @@ public final class HistoryService {
             trail = pages.trail();
         }
 
-        if (page.records().length() >= LargeAnswers.LEAST_BYTES && !largePages.admits(question, retry)) {
+        if (page.records().length() >= largePages.leastBytes() && !largePages.admits(question, retry)) {
             return;
         }
         // Reading is mostly a wait for the disk, so its time is not counted.

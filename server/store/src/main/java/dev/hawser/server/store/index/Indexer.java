@@ -11,6 +11,7 @@ import dev.hawser.server.directory.IndexEntry;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.FeedStep;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * between batches. Followers do so too, so a new leader has them at once.
  */
 public final class Indexer {
-    private static final int OBJECTS_PER_SLICE = 1_024;
     private static final int BYTES_PER_OBJECT = 1_024;
     private static final long PAUSE_MICROS = 100;
 
@@ -106,7 +106,7 @@ public final class Indexer {
             if (index.unread.isEmpty() || !mayGrow(index)) {
                 continue;
             }
-            for (int left = OBJECTS_PER_SLICE; left > 0 && !index.unread.isEmpty(); ) {
+            for (int left = context.sizeOf(Size.OBJECTS_PER_INDEX_SLICE); left > 0 && !index.unread.isEmpty(); ) {
                 left = read(index, index.unread.element(), left - 1);
             }
             index.endBatch();

@@ -5,6 +5,7 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
@@ -23,7 +24,6 @@ import java.util.List;
  * leader keeps nothing for it. Any other is decoded, and treated as if it had just arrived alone.
  */
 final class Bundles {
-    private static final int MAX_ATTEMPTS = 50_000;
 
     /** Shares whose ids differ by a multiple of this count as one. */
     private static final int SHARE_SLOTS = 512;
@@ -70,7 +70,7 @@ final class Bundles {
 
     /** Takes a bundle, if there is room. Otherwise its lane repeats the attempts. */
     boolean tryAdd(Mailbox lane, ToGroup.Bundle bundle, Host host) {
-        boolean hasRoom = size < MAX_ATTEMPTS
+        boolean hasRoom = size < context.sizeOf(Size.BUNDLED_ATTEMPTS)
                 && context.memory().tryTakeAdmitted(HOLDER, bundle.attempts().length());
         if (hasRoom) {
             queue.add(new Waiting(lane, bundle, host));

@@ -14,6 +14,7 @@ import dev.hawser.kernel.values.TimeSpellings;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.LargeAnswers;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.shares.ObjectTable;
@@ -39,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  * the writers that were prepared by then, since those may have been confirmed.
  */
 final class Extractor {
-    /** An extract ends once the search for other spellings has taken so many. */
-    private static final int MAX_STEPS = 4_000;
 
     private final GroupContext context;
     private final GroupState state;
@@ -214,14 +213,15 @@ final class Extractor {
     }
 
     /** Does what {@link #cut} does, for a selection that names its keys. */
-    private static @Nullable KeyRange pick(
+    private @Nullable KeyRange pick(
             ShareObjects share, Selection selection, ByteWriter out, BooleanSupplier mayBeLarge) {
         boolean isLarge = false;
         TimeSpellings spellings = share.spellings();
         for (Key named : selection.keys()) {
             Key key = share.sizeOf(named) >= 0 ? named : spellings.otherOf(named);
             if (key != null) {
-                if (!isLarge && out.size() + share.sizeOf(key) >= LargeAnswers.LEAST_BYTES) {
+                if (!isLarge
+                        && out.size() + share.sizeOf(key) >= waiting.large().leastBytes()) {
                     if (!mayBeLarge.getAsBoolean()) {
                         return null;
                     }
@@ -229,7 +229,8 @@ final class Extractor {
                 }
                 new Change.Put(key, Objects.requireNonNull(share.objectAt(key))).write(out);
             }
-            if (out.size() >= Extract.FULL_BYTES || spellings.steps() >= MAX_STEPS) {
+            if (out.size() >= context.sizeOf(Size.EXTRACT_BYTES)
+                    || spellings.steps() >= context.sizeOf(Size.EXTRACT_STEPS)) {
                 return selection.through(named);
             }
         }
@@ -237,8 +238,7 @@ final class Extractor {
     }
 
     /** Writes as many of the selected objects as fit, and returns the range of which they are all, or null if that answer must wait. */
-    private static @Nullable KeyRange cut(
-            ObjectTable table, Selection selection, ByteWriter out, BooleanSupplier mayBeLarge) {
+    private @Nullable KeyRange cut(ObjectTable table, Selection selection, ByteWriter out, BooleanSupplier mayBeLarge) {
         boolean isLarge = false;
         ObjectTable.Walk walk = table.scan(selection.range());
         KeyRange rest = selection.range();
@@ -254,14 +254,14 @@ final class Extractor {
             if (!walk.next()) {
                 break;
             }
-            if (!isLarge && out.size() + walk.valueBytes() >= LargeAnswers.LEAST_BYTES) {
+            if (!isLarge && out.size() + walk.valueBytes() >= waiting.large().leastBytes()) {
                 if (!mayBeLarge.getAsBoolean()) {
                     return null;
                 }
                 isLarge = true;
             }
             walk.writeAsPut(out);
-            if (count == selection.limit() || out.size() >= Extract.FULL_BYTES) {
+            if (count == selection.limit() || out.size() >= context.sizeOf(Size.EXTRACT_BYTES)) {
                 return selection.through(walk.key());
             }
         }

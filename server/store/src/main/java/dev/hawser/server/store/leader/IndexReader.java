@@ -13,6 +13,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.memory.LargeAnswers;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.shares.ShareObjects;
@@ -33,7 +34,6 @@ final class IndexReader {
     private static final int MAX_HITS = 25_000;
     private static final int MAX_BYTES = 8 << 20;
     private static final int SHOWN_DUPLICATES = 10;
-    private static final int FEW_HITS = 1_000;
     private static final Problem TOO_MANY = new Problem(
             Problem.Code.INVALID,
             "over 25,000 objects, or 8 MiB, have that value; index a field that tells them apart, or scan the shares");
@@ -173,14 +173,15 @@ final class IndexReader {
                         holder != Holders.NONE && holders.size() < most;
                         holder = index.holders().next(holder)) {
                     holders.add(holder);
-                    if (holders.size() > FEW_HITS && mustWait()) {
+                    if (holders.size() > context.sizeOf(Size.FEW_HITS) && mustWait()) {
                         return null;
                     }
                 }
             }
             Problem problem = holders.size() > MAX_HITS ? TOO_MANY : read(holders, values, lastRemoval);
             if (admitted) {
-                waiting.large().onSent(question(), Math.max(bytes, LargeAnswers.LEAST_BYTES), beganMicros);
+                waiting.large()
+                        .onSent(question(), Math.max(bytes, waiting.large().leastBytes()), beganMicros);
             }
             return problem;
         }
@@ -211,7 +212,7 @@ final class IndexReader {
                     hits.add(new Hit(share.name(), share.generation(), key, Slice.of(object)));
                     bytes += share.name().length() + key.length() + object.length;
                 }
-                if (bytes >= LargeAnswers.LEAST_BYTES && mustWait()) {
+                if (bytes >= waiting.large().leastBytes() && mustWait()) {
                     return null;
                 } else if (bytes > MAX_BYTES && !isForDuplicates()) {
                     return TOO_MANY;

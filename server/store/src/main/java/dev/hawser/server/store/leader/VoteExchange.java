@@ -2,6 +2,7 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.Vote;
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * each group reaches the same decision from the same durable votes, and keeps asking until it has them.
  */
 final class VoteExchange {
-    private static final int MAX_EXCHANGES = 200_000;
 
     private final GroupContext context;
     private final GroupState state;
@@ -124,7 +124,7 @@ final class VoteExchange {
             answer.accept(new ToGroup.Ballot(attempt, context.group(), own, false));
         }
         boolean finished = own != null && !(own instanceof Vote.Yes);
-        if (finished || (exchanges.size() >= MAX_EXCHANGES && !exchanges.containsKey(attempt))) {
+        if (finished || (exchanges.size() >= context.sizeOf(Size.VOTE_EXCHANGES) && !exchanges.containsKey(attempt))) {
             return;
         }
         Exchange exchange = exchangeOn(attempt);

@@ -3,6 +3,7 @@ package dev.hawser.server.store.leader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.server.memory.LargeAnswers;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.store.GroupContext;
@@ -24,10 +25,6 @@ import java.util.function.Predicate;
  * which leaves a gap once they have been decided.
  */
 final class WaitingReads {
-    private static final int MAX_WAITING = 4_096;
-
-    /** Each attempt is compared with no more starved reads than these. Their gaps also serve other reads of the same keys. */
-    private static final int MAX_STARVED = 16;
 
     /**
      * The moment at which a read was first tried.
@@ -61,6 +58,7 @@ final class WaitingReads {
                 context.loop(),
                 context.paths()::isCarrying,
                 context.paths().silence(),
+                context.paths().sizes(),
                 () -> context.heap().roomForWork() / 2);
     }
 
@@ -75,7 +73,9 @@ final class WaitingReads {
     void whenReached(LargeAnswers.Question question, long time, boolean isLatest, Consumer<Start> read) {
         if (time <= Math.max(state.last(), context.clock().running() + ClusterClock.MAX_HEADROOM_MICROS)) {
             afterBatch(time, () -> read.accept(start(isLatest)));
-        } else if (!batcher.isFull() && appointed.size() < MAX_WAITING && appointed.add(question)) {
+        } else if (!batcher.isFull()
+                && appointed.size() < context.sizeOf(Size.WAITING_READS)
+                && appointed.add(question)) {
             // It starts now, so that it need not wait for the attempts that are prepared in the meantime.
             afterBatch(0, () -> {
                 Start start = start(isLatest);
@@ -118,11 +118,11 @@ final class WaitingReads {
                     .send(
                             read.question.lane(),
                             new ToHistory.Unreadable(read.question.request(), ToHistory.Unreadable.IN_DOUBT));
-        } else if (waiting.size() < MAX_WAITING
+        } else if (waiting.size() < context.sizeOf(Size.WAITING_READS)
                 && waiting.putIfAbsent(read.question, new Wait(writer, read)) == null
                 && writer.proposal() > read.start.highestTime
                 && periodMicrosFor(read) > 0
-                && starved.size() < MAX_STARVED) {
+                && starved.size() < context.sizeOf(Size.STARVED_READS)) {
             starved.put(read.question, read);
         }
     }

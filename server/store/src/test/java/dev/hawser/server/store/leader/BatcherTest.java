@@ -68,6 +68,21 @@ class BatcherTest {
         assertThat(applied.indexOf(urgent)).isBetween(0, 2 * context.settings().pipelinedCommands());
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"OVERTAKE", "PASS"})
+    void noUrgentCommandPassesTheBeginningOfTheEra(Haste urgent) {
+        batcher.openWith(List.of(new Command.BeginEra(77)));
+        log(BACKLOG, Haste.PACED);
+        log(1, urgent);
+        batcher.proposeOvertaking();
+        long first = state.index() + 1;
+
+        applyAll();
+
+        assertThat(applied).hasSize(BACKLOG + 1).startsWith(urgent);
+        assertThat(state.eras().at(first)).isEqualTo(77);
+    }
+
     @Test
     void aHotCommandPassesABacklogThoughTheBatchInFlightEndsFirst() {
         log(1, Haste.NEXT);
