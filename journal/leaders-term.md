@@ -25,7 +25,14 @@ The draws found [a third bug](bugs/a-batch-overtakes-the-start-of-its-era.md) in
 
 Traps 240 to 243 put each bug back, with its invariants and without.
 
-RESULTS
+| Trap | What catches it | The act alone | Whole seeds |
+|---|---|---|---|
+| 240, a former leader answers | An invariant | 13 of 37 runs, in an earlier form | Seed 71 |
+| 241, the same without invariants | The model: a fetch saw what never was | 9 of 160 runs | Not run. One in 200 would follow |
+| 242, a full batch drops what is due | The invariant | 28 of 45 runs, in an earlier form | Not run |
+| 243, the same without the invariant | The recovery: a new process cannot open all shares | 2 of 210 runs | Not run. One in 1,000 would follow |
+
+Most of what 243 drops is a read's question, which only costs time. With the fixes in, no invariant fired and nothing else failed in the 300 ordinary and 60 harsh seeds of `SeedsTest`, nor in 276 and 238 with an earlier form of the act.
 
 Small sizes alone were not enough for the judge to see a torn fetch. These were our wrong guesses, in order:
 
