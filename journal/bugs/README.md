@@ -460,6 +460,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With one node down, `helm upgrade` stops the last server, and the cluster stays down](the-charts-repair-job-stops-the-last-server.md) | issue 61 | hang | fixed |
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
+| [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
 | [A client was slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | fixed |
