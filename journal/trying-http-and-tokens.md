@@ -6,7 +6,7 @@ Somebody who had written none of this read the changes of 0.6.0, and tried them 
 
 - **A large busy map could not be listed.** With 12 MB and one writer, 10 of 10 listings got 409, and `whole=true` refused the size. Only `hawser export` read it. See below.
 - **Clusters with keys of their own [still shared the audience `hawser`](bugs/trials-share-an-audience.md).** The setting is now always required.
-- **The drill's `jwks` part could not start.** It named the audience twice and no issuer, and `hawser security token` could sign for none. That command now has `--issuer`. The part also demanded that all is well while the issuer is down, and now demands the warning that `status` rightly gives.
+- **The drill's `jwks` part could not start.** It named the audience twice and no issuer, and `hawser security token` could sign for none. That command now has `--issuer`. The part also demanded that all is well while the issuer is down, and now demands the warning that `status` rightly gives. It then failed once on warnings of slow holders, while tests ran on its cores, and passed when run again with them mostly free.
 - **The queue of tests passed over a class that could not be loaded,** as JUnit's search does so in silence. That now fails the run.
 - **A gateway of 0.5.0 calls a used id `refused` during the upgrade too.** It did so for 229 requests whose id had committed. The changelog now says to resolve then.
 
