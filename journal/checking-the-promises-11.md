@@ -1,6 +1,6 @@
 # Checking the promises for 0.6.0, under load and through its upgrade
 
-Somebody who wrote none of the changes checked `ca85eafc` and `b08f66e2`. **No record broke a promise of safety.** One process with a deep backlog still commits almost nothing, which breaks row 55.
+Somebody who wrote none of the changes checked `ca85eafc`, `b08f66e2` and `e255ad15`. **No record broke a promise of safety.** One process with a deep backlog still commits almost nothing, which breaks row 55.
 
 ## The method
 
@@ -16,8 +16,9 @@ The leader was killed, frozen, cut off, drained and deprived of power. Then all 
 |---|---|---|---|---|
 | 1 | A follower is wiped | 1,191,185 | 11,100 to 11,700 | 21, after the kill |
 | 3 | A share moves | 1,347,656 | 9,200 to 13,200 | 88,432, after the kill |
+| 3 | A follower is wiped | 1,182,855 | 11,100 to 11,600 | None |
 
-After all had lost power, nothing committed for 15 and 12 s.
+After all had lost power, nothing committed for 15, 12 and 10 s.
 
 **The 88,432 calls** were nearly all one process's. It had fallen behind while its code was cold, before any fault, and stayed behind for about a minute. Most of its calls ended as `CONFLICT` or `OVERLOADED`, while the other process had a median of some tens of milliseconds.
 
