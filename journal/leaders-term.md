@@ -27,10 +27,10 @@ Traps 240 to 243 put each bug back, with its invariants and without.
 
 | Trap | What catches it | The act alone | Whole seeds |
 |---|---|---|---|
-| 240, a former leader answers | An invariant | 13 of 37 runs, in an earlier form | Seed 71 |
+| 240, a former leader answers | An invariant | 19 of 30 runs | Seed 71, the third that has the act |
 | 241, the same without invariants | The model: a fetch saw what never was | 9 of 160 runs | Not run. One in 200 would follow |
-| 242, a full batch drops what is due | The invariant | 28 of 45 runs, in an earlier form | Not run |
-| 243, the same without the invariant | The recovery: a new process cannot open all shares | 2 of 210 runs | Not run. One in 1,000 would follow |
+| 242, a full batch drops what is due | The invariant | 23 of 30 runs | Seed 71 |
+| 243, the same without the invariant | The recovery: a new process cannot open all shares | 2 of 218 runs | Not run. One in 1,000 would follow |
 
 Most of what 243 drops is a read's question, which only costs time. With the fixes in, no invariant fired and nothing else failed in the 300 ordinary and 60 harsh seeds of `SeedsTest`, nor in 276 and 238 with an earlier form of the act.
 
@@ -45,3 +45,10 @@ Small sizes alone were not enough for the judge to see a torn fetch. These were 
 | Delay Raft's messages only once the successor is known | 2 in the first 53 |
 
 The last step mattered because a slow leader steps down with a batch in flight, and its pledges then stay at that batch's stamp. Only a leader that was idle claims too much. The invariants need none of this luck, since they fire at the first late answer.
+
+## Two harsh seeds that failed
+
+Of 247 further harsh seeds, two failed shortly before commit 8756945f8. Neither broke an invariant, and both had the shipped sizes. They are traced this far, and not mended.
+
+- **1000001086, a gap in the history after a recovery.** A group of one replica moved to a new server by a checkpoint. The disaster came while the old server still had its replica of that group. The recovery lost no commit, but the history is then whole only from that checkpoint on. Readers are told so. Either the recovery should take the old server's history along, or `Disaster` demands too much.
+- **1000001099, fairness in a storm.** One transaction was overtaken by 27 commits of five processes, and committed after 42 ms. Its second run came 38 ms after its first, and just then some process left a gateway whose frames had fallen behind.
