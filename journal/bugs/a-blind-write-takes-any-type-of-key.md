@@ -2,7 +2,7 @@
 
 Reports: a review. Harm: wrong answer. State: fixed.
 
-**Found by** a tester of [lookups](../lookups.md).
+**Found by** a tester of [lookups](../decisions/store/lookups.md).
 
 **How it showed.** Keys of each type are stored under a prefix of their own. So a put of `"7"` into a map of integers went to a second map of that name. The first map's readers saw nothing of it, and a delete was confirmed while the entry stayed. From then on readers with the wrong type got no error either, as they found keys of their own. Nothing that was stored was harmed. Both clients did this in a share that was not open, as did HTTP, and `hawser import` in any share.
 

@@ -8,7 +8,7 @@ Reports: 51. Harm: wrong answer. State: fixed.
 
 **Cause.** The view ran each body once more, on top of the pending writes, to show dependent transactions at once.
 
-**Fix.** [The pending view](../pending-view.md) no longer runs bodies.
+**Fix.** [The pending view](../decisions/typescript/pending-view.md) no longer runs bodies.
 
 **Cost.** A transaction that reads what a pending one writes shows only when it has run again, about a round trip later.
 

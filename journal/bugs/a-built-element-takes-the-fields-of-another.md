@@ -12,6 +12,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cost.** An old program can no longer drop such an element by writing the others as literals. It must keep those that it read. If nothing is dropped, a built element is still taken for an equal stored one, as a built record is an edit of what is there.
 
-**Test.** `VersionsTest.aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays` and `droppingOneElementAndRenumberingTheOthersIsRefused`, which failed before. One older test [was changed](../changed-tests.md).
+**Test.** `VersionsTest.aBuiltElementDoesNotTakeTheFieldsOfAnEqualOneThatWasReadAndStays` and `droppingOneElementAndRenumberingTheOthersIsRefused`, which failed before. One older test [was changed](../runs/0.3.0/changed-tests.md).
 
 **Review.** A tester ran the first cases again, with a real server and an old and a new Java process. The replacement and the renumbering were refused, in a list and in a set, and the insertion was right. Of 300 random edits, 279 were stored rightly and 21 refused. Inserting at the front and renumbering all still commits, and leaves each number's unknown fields where they were, as the cost says. Dropping half of 6,000 such elements took 0.3 to 0.8 s, and 0.1 to 0.2 s before.

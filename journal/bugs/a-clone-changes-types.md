@@ -8,6 +8,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** A clone of an `Instant`, `Decimal` or `Uuid` is a plain object, and was stored as a record.
 
-**Fix.** Each such value names its class in a field. A copy through JSON is refused wherever a shape or a stored value shows the type. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Fix.** Each such value names its class in a field. A copy through JSON is refused wherever a shape or a stored value shows the type. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).
 
 **Test.** "A copy of typed values" in `edits.test.ts`.

@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** The end was one unconfirmed message, which the leader remembered for one tick unless it already had the note.
 
-**Fix.** Servers remember a close for at least a minute, and [tell each leader](../leases.md#who-counts-silence) that asks. Both clients fetch the note a second after a close, and repeat the message until the note has gone.
+**Fix.** Servers remember a close for at least a minute, and [tell each leader](../decisions/store/leases.md#who-counts-silence) that asks. Both clients fetch the note a second after a close, and repeat the message until the note has gone.
 
 **Cost.** Each close takes one fetch. A connection that is closed while it has no gateway can tell nobody, so its leases run out as a dead holder's do.
 

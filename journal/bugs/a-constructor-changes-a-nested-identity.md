@@ -2,7 +2,7 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
-**Found by** [trying the clients](../trying-the-clients.md) on real servers.
+**Found by** [trying the clients](../runs/0.4.0/trying-the-clients.md) on real servers.
 
 **How it showed.** A truck's constructor rebuilt its container with the number in upper case. An old program put the very truck that it had read, and the container lost its owner. Without an identity, the same happened if the container was taken out and put in a later transaction.
 

@@ -6,6 +6,6 @@ Reports: a review. Harm: lost data. State: fixed.
 
 **Cause.** Such a cluster uses its lost times again, and a position was only a time.
 
-**Fix.** [A position names the last commit before it](../history-through-recoveries.md), and each page checks that.
+**Fix.** [A position names the last commit before it](../decisions/host/history-through-recoveries.md), and each page checks that.
 
 **Test.** `FeedTest.aPositionIsRefusedIfTheCommitsBeforeItHaveChangedInARollback`.

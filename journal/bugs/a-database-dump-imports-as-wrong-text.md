@@ -8,6 +8,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** The import knew only a spreadsheet's dialect, in which any blank cell was absent.
 
-**Fix.** Quotes, escapes and the null mark are [three choices of the plan](../import-plans.md). A file that could be read in two ways is refused.
+**Fix.** Quotes, escapes and the null mark are [three choices of the plan](../decisions/cli/import-plans.md). A file that could be read in two ways is refused.
 
 **Test.** `CsvTest.aDatabasesDumpKeepsItsNullsEscapesQuotesAndBooleans`.

@@ -9,7 +9,7 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cause.** The far server's gateway has no majority of the stores in time, so it goes on with a side, and its group warns of that. No view may move with groups of two sides. But the group still answers, so it does not count as lost. A gateway that hears both sides of a real split, and cannot pass messages between them, does the same.
 It is a cost of keeping views in the order of real time. It cannot happen where every group has a replica on every store.
 
-**Fix.** [Sides are gone](../order-without-clocks.md). The far gateway waits for its majority, and no view is held still.
+**Fix.** [Sides are gone](../decisions/cluster/order-without-clocks.md). The far gateway waits for its majority, and no view is held still.
 
 **Cost.** Each commit through the far server takes two of its long round trips.
 

@@ -2,7 +2,7 @@
 
 Reports: a trial on real processes. Harm: wrong answer. State: fixed.
 
-**Found by** a tester, in [trials on real processes](../trying-the-feed.md).
+**Found by** a tester, in [trials on real processes](../runs/0.4.0/trying-the-feed.md).
 
 **Seen.** A running consumer moved over to a cluster that was recovered without loss, was told of the gap, accepted it, and went on. Every position that it stored from then on named the old cluster, so at its next start `seek` refused it.
 

@@ -23,5 +23,5 @@ The script was wrong to take that for a verdict, but the [wire format](../../doc
 Of 48,510 calls of the Java library amid pauses, none of the 8,599 that were refused took effect. The TypeScript library was only read. The five large floods all lost sessions, as above.
 
 **The ended sessions.** A lane sent a group all that it had admitted, up to 16,384 attempts, and the hubs' rounds waited behind those of all lanes. Now it sends only what the group serves in 0.3 s, and at least 256, and holds the rest back. A process's only attempt, and a rerun, pass them.
-[Flood.java](../one-log/intake/Flood.java) repeats the flood, on three cores. Before, it ended six of nine sessions within 5 s, in its one valid run. In four runs since, with a window of 0.5 s, it ended none, and the others' commits took at most 0.5 to 1.7 s.
+[Flood.java](../decisions/store/one-log-intake/Flood.java) repeats the flood, on three cores. Before, it ended six of nine sessions within 5 s, in its one valid run. In four runs since, with a window of 0.5 s, it ended none, and the others' commits took at most 0.5 to 1.7 s.
 `CommitsTest.aGreedySessionGetsHalfTheLaneAndLeavesRoomForOthers` demands the window.

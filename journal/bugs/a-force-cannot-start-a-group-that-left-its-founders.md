@@ -29,4 +29,4 @@ and 1,000 random runs from old logs, with restarts, cuts and more forces, lost n
 Now nothing counts as committed for that until the replica has won (`ForcingTest.anOldLogThatLosesTheElectionHasCommittedNothingOfItsOwn`, which failed before). If it wins, and is then outvoted before its first entry is committed,
 it stops by reading, as any replica does that a force has left behind. Reading found no way to two leaders in one term, as the wanted voters are odd in number. The first reproduction was run again on real servers, and the group started.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -25,4 +25,4 @@ So could another newcomer. It therefore stands only if every other member has to
 
 **Review.** A tester read the rule for an even number of voters and found no fault, but could not hold real servers in that state in three tries. In a fourth run, with the second of two moves under way, all servers but its newcomer lost their disks, and the force kept all 50 commits.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

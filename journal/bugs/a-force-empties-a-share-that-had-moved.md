@@ -34,4 +34,4 @@ The harsh seeds had never forced a group. A quarter of them now end with the act
 
 **Review.** A third person found two more ways to lose commits, which are mended: [a forced directory that has lost a move](a-forced-directory-forgets-a-move.md), and [late news of a calling off](a-late-calling-off-revives-a-sealed-copy.md). Reading, and 1,500 harsh seeds, showed no harm to a share that moves without a force. Both first reproductions were run again, and pass.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

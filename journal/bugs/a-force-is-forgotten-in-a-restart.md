@@ -19,4 +19,4 @@ Such a copy [no longer stops a fork of the directory](former-voters-revive-a-gro
 
 **Review.** A second person read the rule, and ran 1,200 random runs with repeated forces of all groups and a gateway that slept through some. Nothing failed.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

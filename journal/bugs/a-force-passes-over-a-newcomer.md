@@ -16,4 +16,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Review.** A tester put all three voters back from old copies on real servers as soon as the newcomer had applied its first entries, and restarted that too. The force went on from the newcomer, with all 50 commits. That was one run.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

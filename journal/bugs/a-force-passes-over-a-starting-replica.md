@@ -20,4 +20,4 @@ A server that is still reading its log does not answer yet, and `status` shows i
 **Review.** A second person found a sibling. With five replicas, one dead and one sound, the three empty ones raced the sound one after their wait, and could win with none of the commits.
 A forced replica now backs no log that is worse than that of a candidate which it has heard in the last 4.5 s. `ForcingTest.emptyReplicasDoNotOutvoteASoundOneWhileAFifthIsDead` failed before. If that candidate cannot win, the group waits until an operator stops it.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

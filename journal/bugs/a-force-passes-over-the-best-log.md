@@ -20,4 +20,4 @@ A replica that had dropped no data waited for only one election timeout, though 
 **Review.** A second person reached the same loss [through a move that had not settled](a-force-revives-the-voters-of-an-unsettled-move.md), and made the newcomer's case [an open bug](a-force-cannot-start-from-a-newcomer.md).
 The storm no longer spares any replica. By reading, the limit holds only from an order until the replica is admitted.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

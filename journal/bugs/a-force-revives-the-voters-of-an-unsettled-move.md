@@ -18,4 +18,4 @@ Its own story was not tried on real servers.
 
 **Review.** A tester read the change, and found no fault. Two forces under load on real servers, amid moves of shares, lost nothing, but they had no former voter.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -18,4 +18,4 @@ So the gateway repeats it for up to 3 s, until each server has confirmed it (`Fo
 
 **Review.** A second person read the change, and agrees that the removed story demanded less than the one that stays.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

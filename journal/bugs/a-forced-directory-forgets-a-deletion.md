@@ -16,4 +16,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Review.** A tester reran the first case on real stores with one replica: the name was gone from the list, and could be created. In a second run the lost versions deleted 30 shares, five of them after a move, made and deleted 20 more, and moved five that stayed. All 18 remaining shares kept their commits, and 40 shares that were then made under deleted names began empty and stayed. Nothing was found.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -33,4 +33,4 @@ But it opened [a way to lose data](a-forced-old-replica-beats-a-recalled-one.md)
 **Review.** A tester tried the second fix on real servers. With one replica, two stores were each killed during the copy, after it, and about when they took the directory. Their other groups kept all commits, and the lost numbers were used again, also through a restart. The files `lost-1.*`, without the prefix and with a force, gave back all commits of the lost groups. A crash just after the copy makes a second one, `lost-2.*`, which needs as much room again.
 With three replicas, a store that the force had left out gave up group 0 and an added group, and undid nothing, in two runs. Its replica of the other forced group stayed stopped, as it should. No run without a force gave up a group. A full disk was not tried.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

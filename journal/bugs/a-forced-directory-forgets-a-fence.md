@@ -18,4 +18,4 @@ A restore also asks whether any id has been fenced. By reading, a lost fence can
 
 **Review.** A tester repeated the first case once on real servers. The attempt aborted, and the id resolved as *nothing written* both times. Nothing else was tried.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -18,4 +18,4 @@ If the source had freed its copy, the next move never ended. If the first move h
 **Review.** A tester ran ten rounds on real servers with one replica. In each, the directory went back to a copy from before up to 24 orders to move, and was forced out of all others' reach. In eight it could be given more such orders there, and in five of those, two groups that held shares were forced too. Every share kept all its commits.
 A force that loses other things than moves of shares did harm. One that had lost a drain stopped the target's server with the only copies of two groups, and `status` advised emptying it. One that had lost the fence of a resolved id let that id commit in a group which was added later. One that had lost a deletion left the share "being deleted" until it was deleted again.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -18,4 +18,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Review.** A third person took the rule for replicas that it meets out again, and that story still passed, as the order now carries the term of the best surveyed log. The rule stays for a replica whose term is far beyond its log. `LostFilesTest.aForceDoesNotUseALostTermThatFollowsOneWhichNoSurveyedLogShows` holds that case, and has two leaders in one term without the rule.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

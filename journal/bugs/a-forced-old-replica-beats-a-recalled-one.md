@@ -45,4 +45,4 @@ In stories only, the tester showed the two cases of the third way. In one more, 
 Also, `force-rejoin` reports success while the leader still waits, and a client that was started just then was closed for good. If the server that a leader waits for dies, `status` blames a gateway's network.
 The expected failure is `nothingIsLostIfThatServerIsOutOfReachWhenTheSidesMeet`. The advice and the early success [have been mended](status-advises-giving-up-a-rightful-force.md). Five replicas and slow holders were not tried on real servers.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

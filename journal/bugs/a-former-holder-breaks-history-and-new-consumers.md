@@ -8,6 +8,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** The drained store still had the history from time 0, and the gateway took its page for the start of a whole history.
 
-**Fix.** In [the stores' coverage](../where-the-history-is-whole.md), a former holder's files count only if a holder will fetch them.
+**Fix.** In [the stores' coverage](../decisions/store/where-the-history-is-whole.md), a former holder's files count only if a holder will fetch them.
 
 **Test.** `WholeHistoryTest.theOldFilesOfAFormerHolderAreNotTheStartOfTheHistory`.

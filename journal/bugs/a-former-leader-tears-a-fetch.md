@@ -8,4 +8,4 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** All parts of a leader share one `TermLoop`, which runs nothing after the term. A `stopped` flag in the one place also cured it, but the next timer would be forgotten too. Two invariants are always on: a former leader sends nothing, and no pledge rests on another leader's batch.
 
-**Test.** `FormerLeaderTest` and `PledgesTest.noPledgeRestsOnAnotherLeadersBatch`. The [simulation finds it](../leaders-term.md) too.
+**Test.** `FormerLeaderTest` and `PledgesTest.noPledgeRestsOnAnotherLeadersBatch`. The [simulation finds it](../decisions/store/leaders-term.md) too.

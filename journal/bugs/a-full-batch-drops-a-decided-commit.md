@@ -8,4 +8,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Fix.** Batches are proposed until that queue is empty. An invariant compares the count of unproposed items with the queues. `status` names an attempt that stays undecided for 5 s.
 
-**Test.** `BatcherTest.everyAppointmentIsKeptThoughMoreAreDueThanABatchTakes` and the test after it, and `LongUndecidedTest`. The [simulation finds it](../leaders-term.md) too.
+**Test.** `BatcherTest.everyAppointmentIsKeptThoughMoreAreDueThanABatchTakes` and the test after it, and `LongUndecidedTest`. The [simulation finds it](../decisions/store/leaders-term.md) too.

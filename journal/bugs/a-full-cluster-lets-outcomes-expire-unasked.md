@@ -16,6 +16,6 @@ It is used only while that identity's writes are refused anyway. It gives no new
 The message `Fence`, the log's commands and the ledger in a checkpoint have changed.
 
 **Test.** `LimitsTest.aWriterCanResolveAllItsOwnIdsHoweverFullTheHeapsAre` and `BoundedMemoryTest.idsAreStillResolvedForGoodWhenThereIsNoRoomForTheirFences`, which fail without the fix. `LedgerTest` takes a wide fence through a checkpoint.
-Three older tests in `LimitsTest` [count otherwise](../changed-tests.md) now. No real server was run at that level, and the seeds do not reach it.
+Three older tests in `LimitsTest` [count otherwise](../runs/0.3.0/changed-tests.md) now. No real server was run at that level, and the seeds do not reach it.
 
 **Review.** A tester filled three real secured servers with deletes, and restarted one on a smaller heap, which was then 77% full. An identity that is no admin resolved 300 committed and 400 unused ids, all rightly, while 240 of its reading transactions committed. Another identity's ids and a birth from the future were refused. All servers were then killed and given room. The 300 unused ids that were tried were aborted as `FENCED`, as was an older one that nobody had resolved, which is the recorded cost. Another identity's older id and new ids committed. In a run that stopped at 60%, the unresolved older id committed too.

@@ -16,4 +16,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Review.** A second person replayed the seed 1047002349 on the code that it had failed on. It fails there, and passes with this fix alone.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -2,7 +2,7 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
-**Found by** its developer, who [listed it as left over](../judging-guards.md).
+**Found by** its developer, who [listed it as left over](../decisions/client/judging-guards.md).
 
 **How it showed.** A constructor sets the status to too heavy above some weight. A guard that the status is ready passed from a copy that still showed the old weight.
 

@@ -11,6 +11,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 **What failed.** First, guards on records, floats and decimals read their keys, and so conflicted with changes to other fields. Then Java judged a denied guard on a number again on a fresh view. That took 100 to 200 ms for each false guard, and took the leader's word if the view lagged.
 A lock that is taken by a guard changed hands 343 times instead of 604, and compare-and-set loops made 140 to 170 commits in 4 s instead of 190 to 320.
 
-**Fix.** [The denial carries the object, and the client judges it](../judging-guards.md). That page has the costs.
+**Fix.** [The denial carries the object, and the client judges it](../decisions/client/judging-guards.md). That page has the costs.
 
 **Test.** `DeniedGuardTest`, the simulation's `OtherFormsTest`, `denied-guards.test.ts`, and the guards in `stale-copies.test.ts` on real servers. They [replace](../changed-tests/guards.md) both expected failures.

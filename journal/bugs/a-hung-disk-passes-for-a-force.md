@@ -19,4 +19,4 @@ The gap is still the only sign of a force. A thousand elections in a row that ar
 Eight more outages of 15 s began during an election. The disk recovered or was slow, its server died, the old leader returned, the link was cut, or two servers restarted. Each cost at most six terms and lost no commit.
 Every group had a leader within 1.2 s of the end, or 8 s with the restarts. Five voters, and a force during such an outage, were not tried.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

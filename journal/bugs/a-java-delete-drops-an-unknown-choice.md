@@ -2,7 +2,7 @@
 
 Reports: 61. Harm: lost data. State: fixed.
 
-**Found by** writing the first of [the two rules](../two-rules-for-unknown-fields.md).
+**Found by** writing the first of [the two rules](../decisions/client/two-rules-for-unknown-fields.md).
 
 **How it showed.** A program whose sealed interface had no `Unknown` deleted or replaced a newer kind of job. One whose map held strings did the same to a record.
 

@@ -12,6 +12,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** Such an import takes one transaction for each entry that was set aside.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `BulkCopiesTest.anImportSwapsTheValuesOfAUniqueIndex`. An import that no commit holds is now refused, and with `--in-steps` a swap must lie within one step.

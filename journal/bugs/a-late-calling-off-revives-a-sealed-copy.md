@@ -16,4 +16,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Review.** A tester only read the change, and found no fault.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -8,7 +8,7 @@ Reports: K20. Harm: broken promise. State: open.
 
 **How it shows.** Twelve writers with a round trip of 600 ms share an object with four near ones. Their calls abort after 10 s, while the near ones commit again and again. A process that tries again keeps its place, so each is served once in a round.
 
-**Cause.** An object changes hands once in a round trip or two, so no order serves more writers than that within a deadline. In this story the distant turns alone would fit. But the key [rests](../slow-holders.md) for twice as long after each, so that the near writers keep half of their rate. The rests know nothing of deadlines.
+**Cause.** An object changes hands once in a round trip or two, so no order serves more writers than that within a deadline. In this story the distant turns alone would fit. But the key [rests](../decisions/store/slow-holders.md) for twice as long after each, so that the near writers keep half of their rate. The rests know nothing of deadlines.
 
 **What did not show.** The limits say that any writer can keep the others waiting with several turns in a row. We had 1 to 14 processes take turns of 0.9 to 9.9 s without a break. A quick writer never waited for more than one of them, and all its calls committed. A forged client was not tried.
 

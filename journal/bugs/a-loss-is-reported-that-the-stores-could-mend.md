@@ -12,6 +12,6 @@ Reports: the simulation, K19. Harm: wrong answer. State: fixed.
 
 A new consumer that starts with the oldest waits until one store has had those answers, or it would start after a hole that is about to be filled. Waiting for all would refuse it for the minutes in which a new disk is filled.
 
-**A second fix.** A store that could not hear another, though the gateway could, did not wait for that one. The gateway now reports a loss only if [the stores' coverage](../where-the-history-is-whole.md) shows that none of them can mend it. Stores also fetch by way of a third server.
+**A second fix.** A store that could not hear another, though the gateway could, did not wait for that one. The gateway now reports a loss only if [the stores' coverage](../decisions/store/where-the-history-is-whole.md) shows that none of them can mend it. Stores also fetch by way of a third server.
 
 **Test.** `FeedTest.noLossIsReportedWhileTheStoresHaveTheHistoryBetweenThem` and `aNewConsumerDoesNotStartAfterAHoleThatIsAboutToBeFilled`, and `WholeHistoryTest.storesThatCannotHearEachOtherReportNoLossThatTheyCouldMend`.

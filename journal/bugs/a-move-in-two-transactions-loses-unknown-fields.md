@@ -2,13 +2,13 @@
 
 Reports: K7. Harm: lost data. State: fixed.
 
-**Found by** a review of [the rule for built records](../never-guessing.md).
+**Found by** a review of [the rule for built records](../decisions/client/never-guessing.md).
 
 **How it showed.** An older program deletes a container. A later transaction, perhaps of another process, builds it anew and puts it elsewhere. Nothing throws, and its hazard class is gone.
 
 **Cause.** The second transaction never meets the original.
 
-**Fix.** The delete is refused, by the first of [two rules](../two-rules-for-unknown-fields.md). It is the only step at which anybody can see the field.
+**Fix.** The delete is refused, by the first of [two rules](../decisions/client/two-rules-for-unknown-fields.md). It is the only step at which anybody can see the field.
 
 In 0.5.0 the put was refused wherever the process had traced one of its values to a record that it had read. That missed values which came from another process or through text. We argued then that the loss had no cure, since the two calls are exactly those of a container that leaves and one that arrives. The argument shows only that no rule refuses the move alone.
 

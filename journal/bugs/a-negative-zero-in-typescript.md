@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** TypeScript cannot store a new negative zero, and one in a list that it rewrites loses its sign. JSON does the same.
 
-**Test.** In `collections.test.ts`, "a zero that arithmetic has made negative…", which failed before the fix. One vector's test [was changed](../changed-tests.md).
+**Test.** In `collections.test.ts`, "a zero that arithmetic has made negative…", which failed before the fix. One vector's test [was changed](../runs/0.3.0/changed-tests.md).
 
 **Review.** A tester repeated the first case on a real server: Java read the object, the guard held, and the index found it. A negative zero also became zero as a plain value, in an update, and in a nested list, set, map and record. That one of Java's stays was only read.

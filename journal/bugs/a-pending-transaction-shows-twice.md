@@ -8,6 +8,6 @@ Reports: 51. Harm: wrong answer. State: fixed.
 
 **Cause.** The view kept an extra run of the second body, made on top of the first. Its reads fitted again when the real run's commit arrived, and nothing knew that this was its own.
 
-**Fix.** [The pending view](../pending-view.md) shows only real runs, and drops each when its id arrives.
+**Fix.** [The pending view](../decisions/typescript/pending-view.md) shows only real runs, and drops each when its id arrives.
 
 **Test.** "A transaction whose rival has lost shows once" in `pending-orders.test.ts`.

@@ -8,6 +8,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** A `WeakMap` told a value that was read, which replaced, from one that was built, which was merged. A proxy was not in it, and cannot reach private fields either.
 
-**Fix.** A put stores exactly its value, and handles are not wrapped. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Fix.** A put stores exactly its value, and handles are not wrapped. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).
 
 **Test.** `old-programs.test.ts`, in which 173 of 1,000 transactions through proxies were wrong before, and the test of refs in `edits.test.ts`.

@@ -2,7 +2,7 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
-**Found by** running [the stories with other seeds](../stories-on-their-limits.md).
+**Found by** running [the stories with other seeds](../runs/0.4.0/stories-on-their-limits.md).
 
 **How it showed.** At the onset of a crushing overload, a process heard nothing for 1.5 s. It gave its gateway up, and refused calls as unavailable and not as overloaded. That happened with 2 of 36 seeds.
 

@@ -16,4 +16,4 @@ Reports: K3. Harm: lost data. State: fixed.
 
 **Review.** A second person read the change beside Java's, and found no fault.
 
-**Since then** nothing is merged, and such a write is refused. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Since then** nothing is merged, and such a write is refused. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).

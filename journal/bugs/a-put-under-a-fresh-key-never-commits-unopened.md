@@ -8,6 +8,6 @@ Reports: a tester. Harm: hang. State: fixed.
 
 **Cause.** Once a run had taken an unfetched object for absent, each later fetch ended it, in case the guess was wrong. The next run drew another key.
 
-**Fix.** A run goes on, and its guesses are [checked at its end](../blind-writes.md). It runs again only if one was wrong in a way that matters.
+**Fix.** A run goes on, and its guesses are [checked at its end](../decisions/client/blind-writes.md). It runs again only if one was wrong in a way that matters.
 
 **Test.** `EveryPathTest.aBodyThatDrawsFreshKeysCommitsInAShareThatIsNotOpen`.

@@ -16,4 +16,4 @@ Reports: K26. Harm: lost data. State: fixed.
 
 **Review.** A second person broke it in four ways. An object or array that was assigned inside a record that was read lost its unknown fields, and is now an edit of what that field had. A copy of one element hid that another was rebuilt, so the fields are now counted. Adding an element threw if another was changed in place, or was copied with a nested record. And the check took time by the square of the list's length. Seven tests in `edits.test.ts` failed before those fixes. The price is that an edit which drops an element with an optional field, and copies others that lack it, throws. It takes two puts.
 
-**Since then** nothing is merged, and such a write is refused. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Since then** nothing is merged, and such a write is refused. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).

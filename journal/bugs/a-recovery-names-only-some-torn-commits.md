@@ -6,7 +6,7 @@ Reports: two trials on real processes. Harm: broken promise. State: partly fixed
 
 **How it showed.** After one group had lost the end of its log, the report named 49 of 208 torn commits in one trial, and 28 of 38 in another. It said that there may be more. Before delivered outcomes were forgotten, it had named all, but for those of shares that had moved since. Every share that lacked a commit was named and closed. But of the ten unnamed commits in the second trial, four had their other half in shares that stayed open and unnamed.
 
-**Cause.** The report finds torn commits in the ledgers of the groups that kept their part. A ledger now [forgets a commit](../one-log/outcomes.md) once its caller and its partners have it, and a partner can lose it after that.
+**Cause.** The report finds torn commits in the ledgers of the groups that kept their part. A ledger now [forgets a commit](../decisions/store/one-log-outcomes.md) once its caller and its partners have it, and a partner can lose it after that.
 
 **Fix.** Two changes, of which only the second keeps a container out of two slots.
 

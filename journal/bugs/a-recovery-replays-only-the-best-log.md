@@ -2,7 +2,7 @@
 
 Reports: a review. Harm: lost data. State: fixed.
 
-**Found by** reasoning about [the recovery of the history](../history-through-recoveries.md). 600 simulated disasters did not show it.
+**Found by** reasoning about [the recovery of the history](../decisions/host/history-through-recoveries.md). 600 simulated disasters did not show it.
 
 **Cause.** Only the best log was replayed. Its store may just have caught up by a checkpoint from the disk that is then lost, and not have fetched that stretch of history. If the other survivors had the stretch only in their logs, as after a power cut, no new store got it. The logs of a group that had just been merged away were not replayed at all, with the same effect.
 

@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** To resume, an import wrote whatever the cluster lacked.
 
-**Fix.** Each share has [a note](../closed-shares.md) of how far each file has come, and a finished file is refused.
+**Fix.** Each share has [a note](../decisions/cli/closed-shares.md) of how far each file has come, and a finished file is refused.
 
 **Cost.** A deliberate repeat needs `--again`.
 

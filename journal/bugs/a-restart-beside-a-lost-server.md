@@ -12,6 +12,6 @@ Reports: none. Harm: broken promise. State: fixed.
 A and B hold the same bytes in both, and get the same messages. If they serve in the second, they serve in the first, without a confirmed commit. So after a crash, no rule can keep both this promise and the stronger one that an old disk loses nothing.
 [Witnesses](../../docs/disk-format.md#witnesses) do not close the gap, as A may have been cut off from the commit and from the news of it alike.
 
-**Fix.** A [planned restart](../planned-restarts.md) now goes on, and a lost store's replicas move to a spare after three minutes, so that the next crash finds three voters again. The crash within that time is listed among the design's limits.
+**Fix.** A [planned restart](../decisions/replication/planned-restarts.md) now goes on, and a lost store's replicas move to a spare after three minutes, so that the next crash finds three voters again. The crash within that time is listed among the design's limits.
 
 **Test.** `RestartBesideALostServerTest` has a story for each of the three. `PlannedRestartTest` tries old, copied and reused disks.

@@ -10,7 +10,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** It holds 8 MB of shares at a time, or one larger share, and connects as an operator's tool.
 
-**Cost.** It reads the file once more. Large shares are created in smaller batches, so neighbours by name are [less often](../placement.md) in one group.
+**Cost.** It reads the file once more. Large shares are created in smaller batches, so neighbours by name are [less often](../decisions/cluster/placement.md) in one group.
 
 **Test.** `BackupTest.aRestoreHoldsOnlyAPartOfTheDataAtATime`, which failed before the fix.
 

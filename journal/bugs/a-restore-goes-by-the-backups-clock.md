@@ -2,7 +2,7 @@
 
 Reports: a review. Harm: wrong answer. State: fixed.
 
-**Found by** reasoning about [continuous backups](../backups-and-imports.md).
+**Found by** reasoning about [continuous backups](../decisions/cli/backups-and-imports.md).
 
 **Cause.** Commits have the servers' stamps, but a base was dated by the backup's machine, and the date chose the base. If that clock was behind, a restore to just before a copied base got later commits. If it was ahead, the search ended at the next base, and left commits out. Dates were also rounded down to milliseconds.
 

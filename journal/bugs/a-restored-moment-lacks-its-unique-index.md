@@ -8,7 +8,7 @@ Reports: K18. Harm: wrong answer. State: fixed.
 
 **Cause.** The history has no record of either, so they came and went when the backup saw them.
 
-**Fix.** The directory keeps [a chronicle](../chronicle.md) of when they come and go, and the backup logs it. Where a folder has none, or a hole in it, a moment across which they have changed is refused. `--inexact` then restores its commits all the same.
+**Fix.** The directory keeps [a chronicle](../decisions/cluster/chronicle.md) of when they come and go, and the backup logs it. Where a folder has none, or a hole in it, a moment across which they have changed is refused. `--inexact` then restores its commits all the same.
 
 **Cost.** Two new records in the directory's log, one new message, and backup format 4. A continuous backup adds five entries a second to that log.
 

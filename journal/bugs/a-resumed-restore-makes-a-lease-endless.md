@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** The note and the entry were in different transactions. The leader ended the lease between the two.
 
-**Fix.** [Bulk copies](../bulk-copies.md) write each note and its entry in one commit, with a token that nobody holds. The restore finds the notes in its first pass, as an entry may lie before its note.
+**Fix.** [Bulk copies](../decisions/cli/bulk-copies.md) write each note and its entry in one commit, with a token that nobody holds. The restore finds the notes in its first pass, as an entry may lie before its note.
 
 **What we tried first.** They left out both, which [lost the entry](a-copy-lacks-leased-entries.md).
 

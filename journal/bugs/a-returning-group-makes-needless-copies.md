@@ -2,7 +2,7 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
-**Found by** running [the stories with other seeds](../stories-on-their-limits.md), once [the story's own mistake](../changed-tests/core.md) was out of the way.
+**Found by** running [the stories with other seeds](../runs/0.4.0/stories-on-their-limits.md), once [the story's own mistake](../changed-tests/core.md) was out of the way.
 
 **How it showed.** With one of 24 seeds, a gateway held two more shares after a group's outage than before.
 

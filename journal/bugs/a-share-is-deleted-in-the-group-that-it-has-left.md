@@ -17,4 +17,4 @@ On the other, a later `create` returned the same share, and a commit on it was c
 
 **Review.** A tester tried three times on real servers to delete a share by a forced directory that was cut off from its groups. Each call failed, and named the groups that were awaited. A creator on the other side was not tried.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

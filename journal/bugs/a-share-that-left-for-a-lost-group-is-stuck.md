@@ -17,4 +17,4 @@ If there is none, `status` names the share, and it can be deleted. The wait is n
 
 **Review.** A tester made a forced directory lose an added group on real servers, once, with one replica. A share that had passed through that group kept all its commits. `status` named the one that had stayed there, and it could be deleted.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -2,7 +2,7 @@
 
 Reports: a trial on real processes. Harm: broken promise. State: fixed.
 
-**Found by** a tester, in [trials on real processes](../trying-the-feed.md).
+**Found by** a tester, in [trials on real processes](../runs/0.4.0/trying-the-feed.md).
 
 **Seen.** Three disks of 700 MB were filled until 125 MB were free. Commits went on. Each store's history was about a second long, and `status` listed no problem.
 

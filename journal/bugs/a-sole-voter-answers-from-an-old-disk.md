@@ -23,4 +23,4 @@ A store that has run on out of reach may have written as many flushes as it had 
 **Review.** Seed 179 of `SeedsTest` showed a false alarm. A server with a new disk restarted within a second, before it had saved that the disk was trusted, and a witness still remembered the old one. Two such servers stopped their groups.
 The trust is now saved at the first tick, and the seed passes with the same losses of disks. A disk without the file now counts as new, so a restart before that tick raises no alarm either. `LateWitnessTest.aNewDiskThatRestartsWithinItsFirstTickIsNotCalledOld` removes the file to get there, and failed before.
 
-**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. A sole voter now waits, without a timeout, for half of the other stores, and a client's bookmark stops it too. `AwaitedWitnessTest` and `SoleVoterTest` hold both. What remains is [a rollback without a witness](a-rollback-without-a-witness.md). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).
+**Closed** by [three later rules](../decisions/replication/votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. A sole voter now waits, without a timeout, for half of the other stores, and a client's bookmark stops it too. `AwaitedWitnessTest` and `SoleVoterTest` hold both. What remains is [a rollback without a witness](a-rollback-without-a-witness.md). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

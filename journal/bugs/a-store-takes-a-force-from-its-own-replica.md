@@ -17,4 +17,4 @@ The store took the forced directory, and crashed with "there is no group 2". By 
 
 **Review.** A tester ran the story on three real stores, once with the store's replica of group 0 left behind by a cut, and once without. Both times it stopped without a crash, the status named groups 0 and 2, it changed over at a restart, and a group 2 could be added again. But both times it heard of the force from another server first, so the new path was only read.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

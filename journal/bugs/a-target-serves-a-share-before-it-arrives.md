@@ -16,4 +16,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Review.** The first fix asked the leader's copy of the directory, and a second person showed that the bug remained if that copy lacked the share. A third read the present fix and ran 1,500 harsh seeds, and it held.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -22,7 +22,7 @@ Reports: K6. Harm: lost data. State: fixed.
 | A connection remembers its last 2 MB of reads, and refuses a built object that has a telling value of one and lacks a field of it. A field is telling if the records mostly differ in it | It caught a container that was rebuilt with its number, and missed one under a new number or from another connection. But it [refused new records for good](an-earlier-read-refuses-a-new-typescript-record.md) if one value was equal by chance, even with a shape. A read took 2.6 µs in place of 1.4. It was taken out |
 | Refuse the line beside an edit too | It broke the programs that follow that recipe of the manual of 0.4.0 |
 
-**Fix.** [Two rules](../shapes-and-two-rules-in-typescript.md) took the place of comparing values. Once a process has met an unknown field of a shape, it stores no built record of that shape, except by `asNew` or `overwrite`. It no longer matters where a value came from, because the program says which records are new. The original cannot be deleted later either, unless it is stored again or discarded.
+**Fix.** [Two rules](../decisions/typescript/shapes-and-two-rules-in-typescript.md) took the place of comparing values. Once a process has met an unknown field of a shape, it stores no built record of that shape, except by `asNew` or `overwrite`. It no longer matters where a value came from, because the program says which records are new. The original cannot be deleted later either, unless it is stored again or discarded.
 
 **Cost.** Writing records takes a shape. An older program that adds records beside a newer one's fields must call `asNew`.
 

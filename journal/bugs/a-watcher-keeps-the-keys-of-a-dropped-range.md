@@ -2,7 +2,7 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
-**Found by** a review of [the limits in the manual](../limits-of-the-promises.md).
+**Found by** a review of [the limits in the manual](../runs/0.5.0/limits-of-the-promises.md).
 
 **How it showed.** A program closed one of its ranges of a share, and opened another. A container then moved from the closed range into an open one. The watcher's own copy had it in both slots, and still did after the first range had been opened again.
 

@@ -23,4 +23,4 @@ So no rule of reading or of storing serves both. Giving `Number.prototype` a `te
 
 **Review.** A tester read the argument as it now stands, ran nothing, and agrees: without types at run time, the two programs make the same call on the same bytes.
 
-**Cure.** The interface that the argument calls for now exists. A collection that declares `'number'` in its shape reads a decimal as a number, or throws if it does not fit, and writes it back as a decimal with its scale. Without a shape a value is still read as what is stored, as the manual says. The expected failure is a plain test with a shape, and `edits.test.ts` has the writes. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Cure.** The interface that the argument calls for now exists. A collection that declares `'number'` in its shape reads a decimal as a number, or throws if it does not fit, and writes it back as a decimal with its scale. Without a shape a value is still read as what is stored, as the manual says. The expected failure is a plain test with a shape, and `edits.test.ts` has the writes. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).

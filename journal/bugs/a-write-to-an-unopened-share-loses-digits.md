@@ -8,7 +8,7 @@ Reports: a tester. Harm: lost data. State: fixed.
 
 **Cause.** An object that had not been fetched was taken for absent. The leader checked only the names of the stored fields, and not their forms.
 
-**Fix.** The client checks what a run has assumed before it sends it, and the leader finds what has been written since the snapshot. [Blind writes](../blind-writes.md) has the design. An `update` of an unrelated record in an unopened share now throws too.
+**Fix.** The client checks what a run has assumed before it sends it, and the leader finds what has been written since the snapshot. [Blind writes](../decisions/client/blind-writes.md) has the design. An `update` of an unrelated record in an unopened share now throws too.
 
 **Cost.** One more round trip for a transaction with blind writes to an unopened share, and a fetch for each record that it writes.
 

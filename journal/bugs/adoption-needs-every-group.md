@@ -6,7 +6,7 @@ Reports: K32. Harm: broken promise. State: open.
 
 **How it showed.** A worker was handed an id, and used only healthy shares. While another group had no majority, its call was refused as unavailable, though a lost group should take only its own shares with it. Nothing was written.
 
-**Cause.** Of all the transactions under one id, at most one may write, so the worker must first [adopt](../adopting-ids.md) it in every group.
+**Cause.** Of all the transactions under one id, at most one may write, so the worker must first [adopt](../decisions/store/adopting-ids.md) it in every group.
 
 **Fix.** The directory is no longer among those. [Group 1 stands in for it](resolve-needs-the-directory.md), as it does for a `resolve`, at the same cost and with the same exceptions.
 

@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** An application's change of a list makes the import's transaction run again.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `ImporterTest.anAppendJustBeforeTheCommitLeavesOneValueOrTheOther`.

@@ -16,7 +16,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** The feed and `hawser get` show the note, which only a list or queue of over 256 KB gets. It stays if the import is never finished.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `ImporterTest.afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing`.
 

@@ -36,5 +36,5 @@ The tester agrees that the calls above cannot be told apart. That shows that no 
 **Review.** A tester reran the swaps beside a missing field on a real server, and tried them in nested records, map values and updates. All were refused but an update that named one of two missing fields, which is refused since a second repair. A change beside the constants, and a put of the record that was read, still commit.
 
 **The cure.** All of the above describes three patches that are now deleted. The argument that there is no fix assumed that a built record must be able to keep a stand-in in its place. We gave that up: a stand-in is stored only
-in the untouched field of the instance that was read, and an ordinary edit uses `update` or `Records.with`. Both calls of the example now throw. See [A program never guesses](../never-guessing.md).
+in the untouched field of the instance that was read, and an ordinary edit uses `update` or `Records.with`. Both calls of the example now throw. See [A program never guesses](../decisions/client/never-guessing.md).
 The expected failure is now a case of `VersionsTest.aStandInIsStoredOnlyWhereItWasRead`, and `RandomEditsTest` swaps constants at random.

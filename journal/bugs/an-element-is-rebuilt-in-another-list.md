@@ -20,4 +20,4 @@ Reports: none. Harm: lost data. State: fixed.
 
 Another tester ran the third form on real processes. The built record beside an equal one was refused, the earlier cases were refused or right, and of 300 random edits 279 were right and 21 refused, as before.
 
-**Cure in TypeScript.** The whole run is now checked, across all lists, keys and collections, and the search for heirs is gone. We accept the refusals that the argument above foresaw, since a program can end them by declaring a shape. The expected failure is a plain test, and `old-programs.test.ts` makes such moves at random. See [unknown fields in TypeScript](../unknown-fields-in-typescript.md).
+**Cure in TypeScript.** The whole run is now checked, across all lists, keys and collections, and the search for heirs is gone. We accept the refusals that the argument above foresaw, since a program can end them by declaring a shape. The expected failure is a plain test, and `old-programs.test.ts` makes such moves at random. See [unknown fields in TypeScript](../decisions/typescript/unknown-fields-in-typescript.md).

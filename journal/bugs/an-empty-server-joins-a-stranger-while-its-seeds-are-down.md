@@ -2,7 +2,7 @@
 
 Reports: none. Harm: broken promise. State: fixed.
 
-**Found by** a review of [the limits in the manual](../limits-of-the-promises.md). It was shown on the heartbeats alone, and not on real servers.
+**Found by** a review of [the limits in the manual](../runs/0.5.0/limits-of-the-promises.md). It was shown on the heartbeats alone, and not on real servers.
 
 **How it showed.** A server starts empty, 2 s before the seed that has its cluster. A gateway of an earlier cluster at that address still runs, and the server takes that one's directory. Its own cluster then refuses it.
 

@@ -2,7 +2,7 @@
 
 Reports: K17. Harm: wrong answer. State: no bug.
 
-**Found by** the judge of [the seventh](../checking-the-promises-7.md) to the ninth check of the promises.
+**Found by** the judge of [the seventh](../runs/0.4.0/checking-the-promises-7.md) to the ninth check of the promises.
 
 **How it showed.** A watcher was told of a commit whose entry had no `before()`, though the judge's model had a value there.
 

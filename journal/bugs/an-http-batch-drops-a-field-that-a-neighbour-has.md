@@ -10,6 +10,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **The same kind.** A field was also dropped by a plain move, by a swap, when a commit put one key twice, and when a `$map` of records came back as a plain object. Deletes were never checked.
 
-**Fix.** Fields are no longer traced through a commit. A removal needs their names, or an equal copy of the whole record, and each value excuses one removal. [The design](../http-resends.md#unknown-fields) has the rule and its costs.
+**Fix.** Fields are no longer traced through a commit. A removal needs their names, or an equal copy of the whole record, and each value excuses one removal. [The design](../decisions/host/http-resends.md#unknown-fields) has the rule and its costs.
 
 **Test.** The table of removals in `over-http.test.ts`, with conditions and without, and its races.

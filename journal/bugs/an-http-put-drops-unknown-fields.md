@@ -2,7 +2,7 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
-**Found by** a review of [the limits in the manual](../limits-of-the-promises.md).
+**Found by** a review of [the limits in the manual](../runs/0.5.0/limits-of-the-promises.md).
 
 **How it shows.** A newer program stores a container with a hazard class. A script builds the container from the two fields that it knows, and puts it. The answer is 200, and the hazard class is gone. A condition on the version does not help, as the script has read the latest one. The manual says that a `put` replaces the whole object, but it also promises that HTTP keeps the same promises, among them that such a write throws.
 

@@ -8,6 +8,6 @@ Reports: a tester. Harm: wrong answer. State: fixed.
 
 **Cause.** An answer told of one request, and the caller took it for the fate of its call.
 
-**Fix.** Every commit needs an id, a used id gets 508 with the first commit's fate, and an id is resolved before a body says that nothing was written. [The design](../http-resends.md) has the options.
+**Fix.** Every commit needs an id, a used id gets 508 with the first commit's fate, and an id is resolved before a body says that nothing was written. [The design](../decisions/host/http-resends.md) has the options.
 
 **Test.** `HttpResendTest` uses OkHttp through a proxy that loses an answer.

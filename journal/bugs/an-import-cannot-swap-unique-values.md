@@ -12,6 +12,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** A true duplicate is reported only at the end. The entries that change places must fit into one commit.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `BulkCopiesTest.anImportSwapsTheValuesOfAUniqueIndex`.

@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** A queue of over 256 KB is written by one transaction after another.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `ImporterTest.afterACrashAtAnyStepEachShareIsClosedUntouchedOrWholeAndASecondRunRevivesNothing`.

@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** Notes were loaded like any data, with their tokens.
 
-**Fix.** [Bulk copies](../bulk-copies.md) write each note and its entry in one commit, with a token that nobody holds.
+**Fix.** [Bulk copies](../decisions/cli/bulk-copies.md) write each note and its entry in one commit, with a token that nobody holds.
 
 **What we tried first.** They left out both, which [lost the entry](a-copy-lacks-leased-entries.md).
 

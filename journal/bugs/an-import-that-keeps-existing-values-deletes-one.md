@@ -8,7 +8,7 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** The import wrote the lease's note, which the cluster lacked. The end of that lease then took the entry.
 
-**Fix.** [Bulk copies](../bulk-copies.md) leave out each note and its entry. That is done when they load, so it covers files that already exist.
+**Fix.** [Bulk copies](../decisions/cli/bulk-copies.md) leave out each note and its entry. That is done when they load, so it covers files that already exist.
 
 **Cost.** A leased entry is not imported. The command says how many there were.
 

@@ -18,4 +18,4 @@ An order that arrives only after the vote, at a replica that never hears the new
 
 **Review.** A tester only read the change, and found no fault.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

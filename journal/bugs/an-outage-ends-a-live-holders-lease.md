@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 **Cause.** The leader counted silence, and its grace, while no gateway was there to hear anybody.
 
-**Fix.** Silence counts only while some gateway answers the leader's [polls](../leases.md#who-counts-silence) and lets processes in. The grace of 5 s also follows the loss of any gateway, and the return of the first.
+**Fix.** Silence counts only while some gateway answers the leader's [polls](../decisions/store/leases.md#who-counts-silence) and lets processes in. The grace of 5 s also follows the loss of any gateway, and the return of the first.
 
 **Cost.** Once a second a leader sends about 25 bytes for each lease to every server. That takes two new messages in version 9 of the cluster's format. Until then the leader goes by the gateways' heartbeats. A lease ends a tick later, after its last poll.
 

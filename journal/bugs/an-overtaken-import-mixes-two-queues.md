@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** The slower of two imports of one file fails if workers have already taken the jobs that it was about to write. It used to add them again.
 
-**Since.** The fix has given way to [closed shares and single commits](../closed-shares.md).
+**Since.** The fix has given way to [closed shares and single commits](../decisions/cli/closed-shares.md).
 
 **Test.** `ImporterTest.aRunThatWasOvertakenAddsNothing`.

@@ -2,7 +2,7 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
-**Found by** [trying the clients](../trying-the-clients.md) on real servers.
+**Found by** [trying the clients](../runs/0.4.0/trying-the-clients.md) on real servers.
 
 **How it showed.** An old program deleted a container and stored one that it had built from a form in another slot. A newer program had just given the container an owner, which the old one's copy did not show yet. The commit went through, and the owner was gone. The same happened in both clients, with or without an identity or a shape, and when the original was replaced by a record that was read, or was a nested record that was set to null.
 

@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: partly fixed.
 
 **Cause.** An update, an append or a change of a list had an exclusive claim, since their order shows. A group that does not vote last holds that claim until the decision. With a contended key in each of two groups, one of them is always held, so the writers pass one at a time, and those that reach their deadline are aborted.
 
-**Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
+**Fix.** Appends share their marks and turns, as a counter's adds do. An append's key is made of its commit's time, so the order in which decisions are applied does not show. They were [made exclusive](../decisions/store/commit-protocol.md) because a later call could get an earlier time, which time rounds have since ruled out. No reader sees a gap, as a share closes only below its prepared writers, and a doubt covers the queue from its time on.
 The last vote now goes to a group with a computed update, a change of a list or [an append beside an overwrite](an-update-of-an-own-record-makes-blind-writers-abort.md), then to one with an update that only sets fields, and then to one with appends.
 
 With that alone the tester's script still had 365 aborts in 21,000 calls, on a busy machine. A group that waits too long for the other's vote prepares the update, and those that met its mark then took their turns one at a time. So the first turn of a call that only updates is now one that others can share, in both clients.

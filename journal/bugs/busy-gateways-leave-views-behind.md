@@ -19,7 +19,7 @@ Processes still wander after stalls. That costs capacity until referrals have br
 **Test.** The stories of `BusyGatewayTest`, which failed before the fix, and those on holding back in `OverloadTest` and `overload.test.ts`. In the crushing story the load starts at once at twice what the lane can read, so sessions time out before the word reaches them, and only the recovery is demanded.
 On real servers, the first reproduction was run with 9,000 calls a second for 60 s, old and new side by side, three times. The worst view was 58 s behind at the end of each old overload, and 0.2 to 4.2 s at the end of the new ones. With gateways frozen in turn as well, it was at most 15 s behind, and the cluster recovered within 20 s.
 Up to 1,900 calls a second ended as unknown in those runs, which led to the rule of the last third. On a machine so overloaded that the clients were starved too, views still fell over a minute behind.
-The run on 48 cores in [twelve-groups.md](../twelve-groups.md#half-the-servers) has not been repeated.
+The run on 48 cores in [twelve-groups.md](../runs/0.3.0/twelve-groups.md#half-the-servers) has not been repeated.
 
 **Review.** A second person broke the fix. Four readers that were paused, or on slow links, counted as views that the lane had left behind. On a lane that was late but kept up, they got 60% of the other processes' calls refused.
 A view no longer counts while its own link or process holds it up. `BusyGatewayTest.processesThatDoNotReadGetNobodysCommitsRefused` and `slowLinksGetNobodysCommitsRefused` failed before.

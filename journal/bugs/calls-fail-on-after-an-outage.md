@@ -2,7 +2,7 @@
 
 Reports: K11. Harm: hang. State: not reproduced.
 
-**Found by** [the run on 500 machines](../crowd.md#on-500-machines).
+**Found by** [the run on 500 machines](../decisions/verify/crowd.md#on-500-machines).
 
 **For users.** On 500 machines at full load, a fifth of the processes that had been cut off stayed stale until the load ended; two likely causes are fixed, but that run has not been repeated.
 

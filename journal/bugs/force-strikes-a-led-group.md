@@ -16,4 +16,4 @@ Reports: B4. Harm: wrong answer. State: fixed.
 
 **Review.** A second person read the fix for an order that waits in a replica that is starting, and a leader on the far side of a partition, and found no fault.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

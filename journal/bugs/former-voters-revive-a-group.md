@@ -36,4 +36,4 @@ the founders, one present and one former voter with the same lost disks as befor
 So one snapshot, one empty folder and one absentee are enough, [even without a move](old-copies-start-a-stopped-group.md). Some volume must be rolled back unnoticed, as a majority took part in what followed *t*, and half of the voters being incomplete elects nobody.
 The four changed stories of revival keep their assertions, and each fails if the floor and the rule about incomplete voters are taken out.
 
-**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty disk no longer votes, so it cannot complete such a revival, and a client's bookmark stops one. `LateWitnessTest.oneOldVolumeBesideAnEmptyDiskAndAnAbsenteeNeedsNoWitness` and `LostHistoryTest` hold both. What remains is [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).
+**Closed** by [three later rules](../decisions/replication/votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty disk no longer votes, so it cannot complete such a revival, and a client's bookmark stops one. `LateWitnessTest.oneOldVolumeBesideAnEmptyDiskAndAnAbsenteeNeedsNoWitness` and `LostHistoryTest` hold both. What remains is [the edge of the fault model](../../docs/promises.md#the-edge-of-the-fault-model). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

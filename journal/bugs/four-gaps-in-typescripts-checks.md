@@ -2,7 +2,7 @@
 
 Reports: none. Harm: lost data. State: fixed.
 
-**Found by** [trying the clients](../trying-the-clients.md) on real servers.
+**Found by** [trying the clients](../runs/0.4.0/trying-the-clients.md) on real servers.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -6,7 +6,7 @@ Reports: K34. Harm: broken promise. State: open.
 
 **How it showed.** Four stores in three zones lose the larger zone. Every group keeps its majority, and every commit is refused.
 
-**Cause.** A commit is confirmed only once a majority of the stores has heard its time, so that [no order rests on a clock](../order-without-clocks.md).
+**Cause.** A commit is confirmed only once a majority of the stores has heard its time, so that [no order rests on a clock](../decisions/cluster/order-without-clocks.md).
 
 **The argument, as a second reviewer checked it.** Let two halves of the stores each hold a group and a gateway, and lose all messages between them. To each half that looks like the loss of the other. If both commit, a commit that begins on one after a commit on the other has returned must get the higher time, and only clocks could see to that. So at most one half may go on, though both have a healthy group. That part holds.
 

@@ -18,7 +18,7 @@ The gateway also sent the commit four times more, the first as soon as it had ar
 A leader now sends a sign of life ahead of the queues while a batch is slow but getting on: its commit index moves, or a majority answers and is being sent large entries for the first time. It does so too while a large feed is on its way. A gateway repeats a large attempt only once a later poll has been answered.
 A large attempt that really is lost is thus repeated up to one poll later.
 
-**What is no bug.** Small commits still wait behind a large one, as one log orders both. Only [a commit that is logged in pieces](../large-commits.md) would shorten that. No promise names a quota on an identity's commits or data.
+**What is no bug.** Small commits still wait behind a large one, as one log orders both. Only [a commit that is logged in pieces](../decisions/store/large-commits.md) would shorten that. No promise names a quota on an identity's commits or data.
 A large commit to a group that has just been lost holds its session's window until the group is given up, which are the 2 s for which views stand still too.
 
 **Test.** In `LargeCommitsTest`, the floods and the single commits failed before.

@@ -24,8 +24,8 @@ At the last level only admins could resolve ids, and only a few, which [has been
 - Nothing bounded an admin's deletes and resolves, and in a cluster without tokens everybody is an admin. A thousand scripts that each deleted a key left 501 KB of history in a heap of 256 KB (`theOutcomesOfScriptsThatOnlyDeleteFitInAClusterWithoutTokens`).
 - A server measured the age of outcomes anew at each start. One that was restarted every 15 s, with a retention of 20 s, still refused writes after two minutes (`outcomesExpireThoughTheirServerIsRestartedOften`).
 
-`resolvesGoOnAfterTheLastDeleteIsRefusedAndAreBoundedToo` and `outcomesAreKeptForTheirRetentionThoughOneClockIsFastAndServersAreRestarted` attack those two fixes. [Real servers](../small-heaps.md) have since been run at the limit.
-The story of steady overwrites has a larger heap now, and [the list of changed tests](../changed-tests.md) says why.
+`resolvesGoOnAfterTheLastDeleteIsRefusedAndAreBoundedToo` and `outcomesAreKeptForTheirRetentionThoughOneClockIsFastAndServersAreRestarted` attack those two fixes. [Real servers](../runs/0.3.0/small-heaps.md) have since been run at the limit.
+The story of steady overwrites has a larger heap now, and [the list of changed tests](../runs/0.3.0/changed-tests.md) says why.
 
 A third person read the logged ages for restarts, new leaders, outages, fast clocks, restores and forces, and found no way to forget an outcome early. Their one story, of power cuts while no gateway is up, passes. Forces and restores were only read.
 Three real servers of 256 MB took 34,432 short connections, then refused writes at 60.5%, and lived until the run ended after 640 s. The token without rights added 1 MB in 6,011 sessions.

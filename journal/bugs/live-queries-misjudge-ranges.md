@@ -2,7 +2,7 @@
 
 Reports: the check of the promises. Harm: wrong answer. State: fixed.
 
-**Found by** the check of the promises, before [ranges](../ranges.md) were released.
+**Found by** the check of the promises, before [ranges](../decisions/gateway/ranges.md) were released.
 
 **How it showed.** In both clients, a query whose scan had left the range threw, and never ran again, though a new key would have ended the scan within the range. In TypeScript, while an optimistic transaction was pending, a query read keys outside the range as absent.
 

@@ -18,7 +18,7 @@ A lot at the leader was set aside, as it could not serve a turn in several group
 A new connection's long transaction draws at once with the default deadline, and so passes those who have waited for under 10 s.
 A second call on the same key in one connection has no lot, and must be tried again there. Two turns in several groups can wait for each other for one lease. No format changes, but a leader now takes a repeated request with an older rank.
 
-**Test.** `SlowHandoffsTest.scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers`, in one group and in two, `ScriptBehindLongTurnsTest`, and two tests of lots in `TurnTakingTest`. The first [replaces](../changed-tests.md) the expected failure. Each failed without lots, or without the early ones.
+**Test.** `SlowHandoffsTest.scriptsThatConnectAnewForEachTryAreServedAboutAsOftenAsTheOthers`, in one group and in two, `ScriptBehindLongTurnsTest`, and two tests of lots in `TurnTakingTest`. The first [replaces](../runs/0.3.0/changed-tests.md) the expected failure. Each failed without lots, or without the early ones.
 On real processes, with a round of about 24 s, the 40 now made 9 to 15 commits each in 110 s, and the other 360 made 4 to 6. Nobody waited over 37 s.
 
 **Review.** A second person found that starvation was left. A lot counted only for the last quarter of a wait, so a script with a body of 8 s whose tries kept in step with four such writers had none of 12 served.

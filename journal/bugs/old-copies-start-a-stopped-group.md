@@ -34,4 +34,4 @@ A witness that loses power before it has saved the news holds the same bytes as 
 
 **Review.** A fourth person read those two mends, and found no way in which they stop a group whose log still has all that it has committed.
 
-**Closed** by [three later rules](../votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty or damaged disk no longer votes, a cold start waits for half of the other stores, and a client's bookmark stops the group. `LostFilesTest.oneOldSnapshotAndOneEmptyDiskStopTheGroup`, `AwaitedWitnessTest`, `LostHistoryTest` and `RollbackTest` hold that. What remains is [a rollback without a witness](a-rollback-without-a-witness.md). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).
+**Closed** by [three later rules](../decisions/replication/votes-and-witnesses.md), which replace what this page says of forces, timeouts and expected failures. An empty or damaged disk no longer votes, a cold start waits for half of the other stores, and a client's bookmark stops the group. `LostFilesTest.oneOldSnapshotAndOneEmptyDiskStopTheGroup`, `AwaitedWitnessTest`, `LostHistoryTest` and `RollbackTest` hold that. What remains is [a rollback without a witness](a-rollback-without-a-witness.md). The expected failures have become [tests of the cure or of that edge](../changed-tests/witnesses.md#the-expected-failures).

@@ -4,7 +4,7 @@ Reports: K33. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
-**How it showed.** [An earlier measurement](../kept-places.md) showed that some writers then never commit. The cure and its test were later deleted.
+**How it showed.** [An earlier measurement](../decisions/store/kept-places.md) showed that some writers then never commit. The cure and its test were later deleted.
 
 **Cause.** A gateway raises every older rank to five minutes, so such writers are ordered by their latest request.
 

@@ -2,7 +2,7 @@
 
 Reports: K12. Harm: broken promise. State: fixed.
 
-**Found by** the run of [four ports](../one-log/many-machines.md#four-ports), which made 137,000 of 234,000 commits a second and left 94,064 outcomes unknown.
+**Found by** the run of [four ports](../runs/0.4.0/one-log-many-machines.md#four-ports), which made 137,000 of 234,000 commits a second and left 94,064 outcomes unknown.
 
 **How it showed.** In the simulation, stores that can make 400 commits a second are offered 800. In 20 s, 878 calls end as unknown. From second 20 to 24 the rate is about 10 a second, and then it comes back. Whether four ports collapsed in the same way is not known.
 
@@ -15,6 +15,6 @@ Sent at once, those messages made views over 5 s old in `BusyGatewayTest`. So th
 
 **Cost.** A new message in version 9, sent once for each slow copy of an attempt. Clients of 0.4.0 do not send it. The TypeScript client keeps its fixed margin for reruns.
 
-**Recovery.** [Two runs](../one-log/intake.md#overload) at 41,000 commits a second had not recovered 21 s after an overload. We repeated them once on five cores, with `peak --gateways 2 --scale 0.01 --rate 3 --writers 4 --fault overload`. It carried 14,053 a second, confirmed 11,324 of 19,188, and was normal 2.8 s afterwards. All its failures were refusals. The full size was not run.
+**Recovery.** [Two runs](../decisions/store/one-log-intake.md#overload) at 41,000 commits a second had not recovered 21 s after an overload. We repeated them once on five cores, with `peak --gateways 2 --scale 0.01 --rate 3 --writers 4 --fault overload`. It carried 14,053 a second, confirmed 11,324 of 19,188, and was normal 2.8 s afterwards. All its failures were refusals. The full size was not run.
 
 **Test.** In `BusyStoresTest`, `anOverloadEndsInRefusalsAndLeavesNoOutcomeUnknown` failed before, and passes with twelve of twelve seeds. Another story there holds that all calls pass 5 s after that overload.

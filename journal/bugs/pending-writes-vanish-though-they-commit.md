@@ -8,7 +8,7 @@ Reports: 51. Harm: wrong answer. State: fixed.
 
 **Cause.** The view guessed that a blind write had arrived once its key had changed. So a page's own earlier commit hid all its later ones.
 
-**Fix.** [The pending view](../pending-view.md) learns of an arrival from the commit's id in a frame, or from the time in its outcome. An add that would overflow no longer shows either.
+**Fix.** [The pending view](../decisions/typescript/pending-view.md) learns of an arrival from the commit's id in a frame, or from the time in its outcome. An add that would overflow no longer shows either.
 
 After a catch-up, which names no ids, live queries stay on the snapshot before it until the outcomes of the attempts under way have come. The first fix gave that up after a second, or once the open shares or ranges changed, and guessed from the data again. Now it never guesses. What is opened meanwhile is in doubt to live queries.
 

@@ -8,6 +8,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** Each did as its Javadoc said, and not what its name leads one to expect.
 
-**Fix.** [The first three throw, and a caller who leaves stops the call](../calls-that-destroy.md).
+**Fix.** [The first three throw, and a caller who leaves stops the call](../decisions/client/calls-that-destroy.md).
 
 **Test.** `NothingLostInSilenceTest` and `LeavingACallTest`.

@@ -8,6 +8,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** Every table was read with the quoting of RFC 4180.
 
-**Fix.** A quoted cell whose lines each look like a whole row is refused, with any separator. In a dump, quotation marks are text. [The plan](../import-plans.md) says which it is, and `--quotes` corrects that.
+**Fix.** A quoted cell whose lines each look like a whole row is refused, with any separator. In a dump, quotation marks are text. [The plan](../decisions/cli/import-plans.md) says which it is, and `--quotes` corrects that.
 
 **Test.** The rows with `--quotes` in `CsvTest.aDoubtIsNamedWithTheOptionThatSettlesIt`.

@@ -28,7 +28,7 @@ The brief pauses give a true overload of hot keys or of a gateway half a second 
 **Test.** `LateRefusalsTest.aBurstJustAfterAnOutageOnlyWaits` failed before the fix, and `overload.test.ts` has the same for TypeScript. `WaitForecastTest.callersThatTryAgainAreLetInWithinHalfAMinuteHoweverLongTheOverloadWas` fails with gaps that double. `OverloadTest.callersThatTryAgainAreRefusedNothingSoonAfterTheOverload` failed before, and `overload.test.ts` has it too.
 The test of that name in `HotKeyBacklogTest`, `WaitForecastTest.callersThatTryAgainAtOnceAreLetInWithinASlowSpell` and a test in `wait-forecast.test.ts` fail without the brief pauses.
 
-**Review.** A second person read the Java side of the fix and the expected failure, and found no fault. That was before the brief pauses. The stricter check of torture has its [verdict](../changed-tests.md).
+**Review.** A second person read the Java side of the fix and the expected failure, and found no fault. That was before the brief pauses. The stricter check of torture has its [verdict](../runs/0.3.0/changed-tests.md).
 
 A tester read the brief pauses in both clients, and ran the Java one on real processes, once before and once after them. Six connections overloaded one key for 18 s, and then 200 callers tried again at once. The refusals ended within 2 s, against 10 s before. A thousand callers, more than a deadline can serve, were still refused in spells. The key's count matched the commits each time.
 
@@ -37,7 +37,7 @@ A pause also comes at once when the growth halves or doubles by more than chance
 and `HotKeyBacklogTest.norAreCallersThatTryAgainALittleLater` passes. A true overload of hot keys or of a gateway now gets 1.5 s of queue once in 6.5 s.
 
 **Random waits.** A pause ended the trend only in a period with no growth at all. Callers that wait a random time between tries trickle in for longer than a pause, so only chance ended their refusals. A period of a pause now ends the trend if it brings under a quarter of the usual growth.
-`WaitForecastTest.callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause` failed before. [The journal](../recovering-from-overload.md) has the rest.
+`WaitForecastTest.callersThatWaitARandomTimeBetweenTriesAreLetInByTheNextPause` failed before. [The journal](../decisions/client/recovering-from-overload.md) has the rest.
 
 **Waits of over a second.** Such callers were still getting in when a pause ended, and the queue was then cut short again, for ever. But each that gets in stops arriving, which an overload's calls do not. So a pause now goes on for as long as the growth keeps falling by more than chance. An overload that only lessens during a pause gets up to 1.5 s more of it.
 

@@ -8,7 +8,7 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** The leader ended a move once its own store had nothing to fetch.
 
-**Fix.** It goes by [the stores' coverage](../where-the-history-is-whole.md). A move ends when no wanted store lacks what another has, and most of them have said so since the wait began. A wanted store that falls silent meanwhile counts by its last word.
+**Fix.** It goes by [the stores' coverage](../decisions/store/where-the-history-is-whole.md). A move ends when no wanted store lacks what another has, and most of them have said so since the wait began. A wanted store that falls silent meanwhile counts by its last word.
 
 **Cost.** A move takes as long as the copying of the history, which is over five minutes for 32 GB. At most two groups move at once.
 

@@ -8,7 +8,7 @@ Reports: issue 61. Harm: security. State: fixed.
 
 **Cause.** A revocation existed only as an order to the directory, while shares work without that.
 
-**Fix.** [The gateway holds it](../revoking-without-the-directory.md): it enforces it at once, saves it, passes it to all servers, and any of them orders it when the directory is back. The command still fails, and says which gateways enforce it.
+**Fix.** [The gateway holds it](../decisions/host/revoking-without-the-directory.md): it enforces it at once, saves it, passes it to all servers, and any of them orders it when the directory is back. The command still fails, and says which gateways enforce it.
 
 **Cost.** One message and one small file, both only while a revocation is unrecorded.
 

@@ -8,7 +8,7 @@ Reports: issue 61. Harm: security. State: fixed.
 
 **Cause.** Only `sub` was compared, and nothing looked at what the order had done.
 
-**Fix.** A subject's revocation also matches a token's user name and email address. Gateways count the sessions that each revocation ends. The command prints the count and the identities, and exits with 3 if a typed name has ended none. [The journal](../revoking-without-the-directory.md#opaque-subjects) has the other options.
+**Fix.** A subject's revocation also matches a token's user name and email address. Gateways count the sessions that each revocation ends. The command prints the count and the identities, and exits with 3 if a typed name has ended none. [The journal](../decisions/host/revoking-without-the-directory.md#opaque-subjects) has the other options.
 
 **Cost.** While any revocation is in force, each session makes up to six more binary searches at each tick.
 

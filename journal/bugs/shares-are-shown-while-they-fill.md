@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** Both commands wrote into open shares, in many commits.
 
-**Fix.** [They create their shares closed](../closed-shares.md). A share in use gets one commit, and a restored one waits for an operator.
+**Fix.** [They create their shares closed](../decisions/cli/closed-shares.md). A share in use gets one commit, and a restored one waits for an operator.
 
 **Cost.** Feeds and indexes that cover a closed share wait. A large import into a share in use needs `--in-steps`.
 

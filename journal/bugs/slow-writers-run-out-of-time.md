@@ -17,7 +17,7 @@ as in 0.2.0. So the choice stays with the application, which can say that the bo
 **Cost.** None.
 
 **Test.** `SlowHolderTest.distantWritersThatRunOutOfTimeDoSoEvenlyAndAreToldThatOthersWereAhead`, which needed no fix. In a simulated 90 s, 24 writers 200 ms away made 4 to 6 commits each, and four scripts as far away made 7 or 8.
-`NobodyStarvesTest.aBodyOfSeveralSecondsIsRefusedWithTheCureAndCommitsOnceItSaysThatItIsLong` [replaces](../changed-tests.md) the expected failure.
+`NobodyStarvesTest.aBodyOfSeveralSecondsIsRefusedWithTheCureAndCommitsOnceItSaysThatItIsLong` [replaces](../runs/0.3.0/changed-tests.md) the expected failure.
 
 **Review.** A second person agrees that the refusal is no bug. Promise 6 of the design, which is 53 in the frozen list, says that no process starves. Promise 57 of the same list says of this very body that it is refused as `TOO_SLOW`, and the guide uses a body of 3 s as its example.
 So a commit would break a promise, and the refusal keeps both. The process does not wait in vain or lose by chance: it is told after two runs, nothing is written, and the same body commits among the same rivals once it says that it is long.

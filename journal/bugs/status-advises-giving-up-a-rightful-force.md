@@ -20,4 +20,4 @@ On four servers, a rightful force of the directory and a group kept its later co
 The other run of the first case paused the leader, which changed nothing, and then restarted both forced servers while the stopped replica still had its folder. The group then had no leader, as before this fix, and `status` spoke of two histories and refused a force, but advised neither side.
 Emptying the returned server and forcing again brought back 301. The tester only read the change and its two tests.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

@@ -8,7 +8,7 @@ Reports: issue 61. Harm: hang. State: fixed.
 
 **Cause.** The job took any outdated pod that was not ready for a stuck one, and readiness depends on the other servers. The disruption budget's `AlwaysAllow` let a drain do the same. The job was also rendered only for `helm upgrade`, so a rollback to the first revision and `helm template` lacked it.
 
-**Fix.** [A check before the upgrade, and a patient job](../helm-upgrades.md). The budget has Kubernetes' default policy again.
+**Fix.** [A check before the upgrade, and a patient job](../decisions/deploy/helm-upgrades.md). The budget has Kubernetes' default policy again.
 
 **Cost.** An upgrade first waits for one small job. A cluster whose servers run but stay unready takes a minute for each to repair.
 

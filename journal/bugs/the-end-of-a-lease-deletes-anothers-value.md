@@ -8,7 +8,7 @@ Reports: K16. Harm: lost data. State: fixed.
 
 **Cause.** The removal was guarded only by the note, and a write of the entry left the note in place.
 
-**Fix.** The leader adds the note's delete to every attempt that writes the entry and is not the holder's (`LeasedEntries`). [Leases](../leases.md#whose-entry-it-is) has the alternatives. A `moveTo` thus ends the lease, and leaves an ordinary entry.
+**Fix.** The leader adds the note's delete to every attempt that writes the entry and is not the holder's (`LeasedEntries`). [Leases](../decisions/store/leases.md#whose-entry-it-is) has the alternatives. A `moveTo` thus ends the lease, and leaves an ordinary entry.
 
 **Cost.** In a share that has had a lease under the present leader, each write takes one more look-up, and writes of notes and leased entries leave the quickest path. That was not measured. A holder's own `put` ends its lease unless the transaction requires the lease. At first [a read of the note passed for proof](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md).
 

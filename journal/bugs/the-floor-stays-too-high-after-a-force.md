@@ -16,4 +16,4 @@ Reports: K46. Harm: hang. State: fixed.
 
 **Review.** A second person read the change beside the later rule that a force skips terms, and found no clash. The skip begins at the floor's term.
 
-**Since then** the force [has been deleted](../deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).
+**Since then** the force [has been deleted](../decisions/replication/deleting-the-force.md), and with it this cause, its fix and [its tests](../changed-tests/force.md).

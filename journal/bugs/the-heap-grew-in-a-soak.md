@@ -2,7 +2,7 @@
 
 Reports: K38. Harm: broken promise. State: not reproduced.
 
-**Found by** [forty minutes of `peak`](../one-log/moves.md#forty-minutes-of-heap).
+**Found by** [forty minutes of `peak`](../decisions/client/one-log-moves.md#forty-minutes-of-heap).
 
 **For users.** The servers' heaps once grew by 14% in forty minutes at full load; an hour at a much lower rate showed no leak that explains it.
 

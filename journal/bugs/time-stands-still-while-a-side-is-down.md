@@ -2,7 +2,7 @@
 
 Reports: none. Harm: wrong answer. State: fixed.
 
-The guess that is told below has since been [removed](../order-without-clocks.md). Half of the stores now commit nothing, which `HalfOfTheStoresTest` demands.
+The guess that is told below has since been [removed](../decisions/cluster/order-without-clocks.md). Half of the stores now commit nothing, which `HalfOfTheStoresTest` demands.
 
 **Found by** a tester of [the fix for views in a partition](views-against-real-time.md).
 

@@ -19,7 +19,7 @@ The clients' protocol has `MayFallSilent`, and a process that runs bodies sends 
 `long-transactions.test.ts`, "a process keeps its session through a long body of over 10 s". All failed before their fixes, as did "a process keeps its session through a body of over 10 s".
 `TurnTakingTest.aProcessMayBeSilentForAsLongAsItHasAnnounced…` holds the gateway's side.
 
-**Review.** A second person put that expected failure [back](../changed-tests.md). The report speaks of any body of 10 s, and a Java process keeps its session through one.
+**Review.** A second person put that expected failure [back](../runs/0.3.0/changed-tests.md). The report speaks of any body of 10 s, and a Java process keeps its session through one.
 
 **Review.** A tester ran bodies of 13 and 23 s against a real server, begun at eleven kinds of moment. Without TLS all kept their sessions. With TLS, Node lost the session in 9 of 9 runs in which it had written to its socket in the same turn of the event loop: just after connecting, or beside a call with a shorter deadline. The notice then seems to wait in the stream until the body is over. Every call committed, and its body ran once. Browsers were not tried.
 That is now fixed. Over TLS, Node ends a write only when its event loop turns, so a notice that followed any other packet in the same turn stayed in the process until the body was over.

@@ -6,7 +6,7 @@ Reports: K37. Harm: security. State: fixed.
 
 **How it showed.** Two identities whose hashes agree in 31 bits can use and resolve each other's ids from before 0.4.0. In any cluster and at any time, a client of one's own making could use both its numbers, and so take two of a leader's rations.
 
-**Cause.** `Identity.owns` accepted the first 31 bits of the number, [which is all that 0.3.0 put into an id](../owners-of-ids.md).
+**Cause.** `Identity.owns` accepted the first 31 bits of the number, [which is all that 0.3.0 put into an id](../decisions/host/owners-of-ids.md).
 
 **What we tried first.** Release 0.5.0 kept the short form, so that ids stored under 0.3.0 would go on working. It counted only in an id that was born before a time in the directory, an hour after the switch to version 9. A second reader found that a forged client chooses its ids' births, which took a further rule: no attempt under such an id that is over a day old. Both harms then still lasted for a day after an upgrade.
 

@@ -8,7 +8,7 @@ Reports: K5. Harm: wrong answer. State: fixed.
 
 **Cause.** Only clients checked the type, against snapshots in which the map was empty. They also left out their own writes.
 
-**Fix.** The leader denies the first write to a map or set as a conflict if a key of another type has been written since its snapshot, and has it wait for one that is prepared. Its next run then throws. Both clients and HTTP count a transaction's own writes. See [blind writes](../blind-writes.md).
+**Fix.** The leader denies the first write to a map or set as a conflict if a key of another type has been written since its snapshot, and has it wait for one that is prepared. Its next run then throws. Both clients and HTTP count a transaction's own writes. See [blind writes](../decisions/client/blind-writes.md).
 
 That knew only the four stored types, so two records, or two kinds of date, could still meet. A Java attempt now declares the form of its keys with a new guard, `KeysOfForm`, and a run judges by its own first key. The leader could not compare tuples unasked, since a TypeScript program may mix their lengths on purpose.
 

@@ -12,6 +12,6 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Why that was undone.** The tester of the fix started 3,000 calls that each updated one common entry, on a link of 50 ms. One attempt that arrived out of order had all behind it abandoned. After four such waves each call waited for the one before it to end, and 2,500 were refused at their deadline. Without the fix all commit within 2 s. That takes no fault and breaks a promise, so it was the worse bug.
 
-**Fix.** The client sends a key's writes in waves, and the last only after the others have committed. [The design](../order-of-writes.md) needs nothing of the servers. Java's asynchronous calls had the same bug, even without a fault, since their bodies run side by side.
+**Fix.** The client sends a key's writes in waves, and the last only after the others have committed. [The design](../decisions/client/order-of-writes.md) needs nothing of the servers. Java's asynchronous calls had the same bug, even without a fault, since their bodies run side by side.
 
 **Test.** `write-order.test.ts`, `WriteOrderTest` and `TypedTextTest`.

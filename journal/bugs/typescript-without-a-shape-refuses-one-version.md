@@ -2,7 +2,7 @@
 
 Reports: K33. Harm: broken promise. State: fixed.
 
-**Found by** [trying the clients](../trying-the-clients.md) on real servers.
+**Found by** [trying the clients](../runs/0.4.0/trying-the-clients.md) on real servers.
 
 **How it showed.** Nine of eleven small programs that were chosen to provoke it got a `MappingError`, with no other version about. They leave out an optional field, change a union's member, drop a dictionary's or a map key's field, delete a box and log its number, take a job and edit its box, use one field's name for two types (two programs), or use one collection's name for two types. With shapes, all commit but the one with optional fields in a map's keys, which needs `'any'`. Nothing is written or lost. Since [copies whose originals stay](a-rebuilt-box-gives-way-in-typescript.md) are checked, so is a program that reads a record with an optional field and builds one without it. Since [copies that gain a field](a-typescript-copy-lacks-unknown-fields.md) are checked, so is a line in a log that repeats a field of a record that was read, unless it goes into a queue beside an edit of that record.
 
@@ -16,7 +16,7 @@ Nor can the library watch which fields a program uses. A spread calls every gett
 
 **A clone meets it too.** The tester of the clients' record found that `put(structuredClone(read))` can be refused, against the promise that a clone changes nothing. Of 5,000 random values, 990 were, and each of those held a record with no fields. A clone counts as built, and a built record is taken for an edit only if it keeps some value. An empty one has none, so it looks just like an old program's copy of a neighbour whose fields that program does not know. Sparing it would let that copy through, so it is still refused.
 
-**Fix.** [A shape is now needed](../shapes-and-two-rules-in-typescript.md) to write or remove a record. Its absence is refused at the first write, whatever the data, so a program's own first test shows it, and the error prints a shape. With shapes, nothing is refused until a field that they lack is stored. A map's keys can have a shape too.
+**Fix.** [A shape is now needed](../decisions/typescript/shapes-and-two-rules-in-typescript.md) to write or remove a record. Its absence is refused at the first write, whatever the data, so a program's own first test shows it, and the error prints a shape. With shapes, nothing is refused until a field that they lack is stored. A map's keys can have a shape too.
 
 **Test.** "A program of one version" in `unknown-fields.test.ts`, and "without a shape" in `shapes.test.ts`.
 

@@ -2,7 +2,7 @@
 
 Reports: K10 P6. Harm: wrong answer. State: fixed.
 
-The first fix, told below, let a gateway without a majority go on with a *side*, and left the order between sides to the clocks. [The second](../order-without-clocks.md) removed sides, and with them the classes, models and stories that this page names for them.
+The first fix, told below, let a gateway without a majority go on with a *side*, and left the order between sides to the clocks. [The second](../decisions/cluster/order-without-clocks.md) removed sides, and with them the classes, models and stories that this page names for them.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at, and by the independent checker of the promises.
 
@@ -95,7 +95,7 @@ After all stores have restarted, nothing commits for 1.5 s. After a slow electio
 So did three stories of a call that has read a commit of two sides, in one of which the share has moved. `SharedCommitsTest` has the leader's rules for floors.
 Two are expected to fail: times across a total cut, and after a lost disk in one. So is a restart with a time of day that was set back, in `ClockOfAReturningSideTest`.
 The simulation's oracle now demands the order of real time, except for calls that a gateway served without a majority. On real servers the first reproduction has 0 of 651 pairs in the wrong order, against 403 of 444.
-Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../changed-tests.md).
+Two limits on speed, in `RecoveryUnderLoadTest` and `OrderOfTimesTest`, [were lowered](../runs/0.3.0/changed-tests.md).
 
 **Review.** A second person read every road to a verdict in both clients, and found none that passes by the rounds, and no time of a client's that reaches a clock. Four stories in `OrderOfTimesTest` broke the fix. Each failed first, and is mended.
 

@@ -1,6 +1,6 @@
 # A disaster waits for a server that is stopping
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** A limit was eased after two seeds failed: a stop has 18 s from the healing, where it had 5. That is the manual's limit, but why those stops took over 10 s is still unknown.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** A limit was eased after two seeds failed: a stop has 18 s from the healing, where it had 5. That is the manual's limit, but why those stops took over 10 s is still unknown.
 
 **Third reading.** The 5 s were wrong, and cannot be restored. `Shutdown` gives a gateway's processes 10 s to move, and their commits in flight 2 s more, so that a planned stop fails no call. A process that stays, as it must if it reaches no better gateway, thus makes a stop of 10 to 12 s. That fits both seeds, by reading; they were not replayed. `BusyPort.restart` still demands 8 s of a stop without faults.
 

@@ -1,6 +1,6 @@
 # Tests changed with the clocks of backups
 
-**Second reading, in [the ninth check](../checking-the-promises-9.md).** As strict. The assertion is the same with all clocks behind. With only the backup's clock wrong, the new test demands a date within the call, which also lies after the last commit.
+**Second reading, in [the ninth check](../runs/0.4.0/checking-the-promises-9.md).** As strict. The assertion is the same with all clocks behind. With only the backup's clock wrong, the new test demands a date within the call, which also lies after the last commit.
 
 | Test | Change |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests changed for computed updates
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict. The older operations of maps are drawn a quarter less often.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** As strict. The older operations of maps are drawn a quarter less often.
 
 | Test | Change |
 |---|---|

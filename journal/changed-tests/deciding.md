@@ -1,6 +1,6 @@
 # Tests changed when objects moved to a second thread
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict or stricter. The traps were not run again.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** As strict or stricter. The traps were not run again.
 
 | Test | Change |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests that the feed's fixes changed
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict, apart from two that follow new rules. A sole replica whose history hangs need no longer commit. And `SimulatedRecovery` does not compare the bytes of segments that stay in the folder, but a consumer now reads those.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** As strict, apart from two that follow new rules. A sole replica whose history hangs need no longer commit. And `SimulatedRecovery` does not compare the bytes of segments that stay in the folder, but a consumer now reads those.
 
 ## A second reading of earlier changes
 

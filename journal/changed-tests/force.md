@@ -45,5 +45,5 @@ The new rule is that the group stays stopped, nothing is lost, and `status` says
 
 Accepted. Every test that has gone from the servers, the simulation and the command is in these pages, and each replacement that was compared demands the new rule. Two things are weaker:
 
-- About 25 stories of lost moves and forgotten directories had exact answers. A recovery now does that work, and only random runs check it, which excuse the time and the torn commits once shares move. [Three bugs of the report and of `install`](../trying-the-protocols.md) got past them, and have stories now.
+- About 25 stories of lost moves and forgotten directories had exact answers. A recovery now does that work, and only random runs check it, which excuse the time and the torn commits once shares move. [Three bugs of the report and of `install`](../runs/0.4.0/trying-the-protocols.md) got past them, and have stories now.
 - The two stories in `RaftTest` no longer restart their replica. The storms still do.

@@ -1,6 +1,6 @@
 # Changed tests that no page had listed
 
-[The eighth check](../checking-the-promises-8.md) found these in the diffs since `d922c123`. Tests that only follow a new signature are left out.
+[The eighth check](../runs/0.4.0/checking-the-promises-8.md) found these in the diffs since `d922c123`. Tests that only follow a new signature are left out.
 
 | Test | Change | Verdict |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Tests that changed with splits and the limits of several groups
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** The first gives up a demand that never held, so row 27 keeps that limit with several groups. The second is stricter.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** The first gives up a demand that never held, so row 27 keeps that limit with several groups. The second is stricter.
 
 | Test | Change |
 |---|---|

@@ -8,7 +8,7 @@ The row with `12,19` and `24,512` in `CsvTest.aTableThatLeavesNoDoubtNeedsNoOpti
 
 ## With closed shares
 
-[The new rules](../closed-shares.md) refuse what several tests demanded.
+[The new rules](../decisions/cli/closed-shares.md) refuse what several tests demanded.
 
 - `ShareLoaderTest` became `ImporterTest`. Its tests of a list or a queue that is loaded in pieces beside applications are gone, as that state no longer exists. In their place, each transaction is lost before and after its commit, and each share must be closed, untouched or whole. `anExportOfAnInterruptedLoadHasOnlyItsData` is gone, as such a share cannot be exported.
 - `BulkCopiesTest.aFewSwapsMayBeSpreadOverMoreThanACommitHolds` is gone, with what it tested. `aRestoreFillsUpAQueueUnderAnyPattern` demanded that a restore revives a job, and now demands that a second run doubles none.

@@ -1,6 +1,6 @@
 # Tests changed for bundles and overload
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** The two of `CommitsTest` are as strict. `inventedOriginsRunOut` is a little weaker, as an attempt that waits for ever would pass. The new inputs of `WaitForecastTest` were not tried against a planted fault.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** The two of `CommitsTest` are as strict. `inventedOriginsRunOut` is a little weaker, as an attempt that waits for ever would pass. The new inputs of `WaitForecastTest` were not tried against a planted fault.
 
 **Third reading.** `inventedOriginsRunOut` is as strict again. It answers the 10,000, and demands that the known origin's attempt is then sent.
 

@@ -1,6 +1,6 @@
 # Tests changed for lookups
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** The two of `CommitsTest` demand the new rule, and `AccessTest` keeps their demands on rights. `IndexAudit` had its timing changed after two seeds failed. The test was wrong: the documents already said that an index holds only from its first answer. But its writers now never race with the building of the unique index, so no seed tries the moment from which that holds. The scenario `new-indexes` tried it on real processes, and found no duplicate.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** The two of `CommitsTest` demand the new rule, and `AccessTest` keeps their demands on rights. `IndexAudit` had its timing changed after two seeds failed. The test was wrong: the documents already said that an index holds only from its first answer. But its writers now never race with the building of the unique index, so no seed tries the moment from which that holds. The scenario `new-indexes` tried it on real processes, and found no duplicate.
 
 | Test | Why | What replaces it |
 |---|---|---|

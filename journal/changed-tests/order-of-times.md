@@ -1,6 +1,6 @@
 # Tests that changed when sides went
 
-The decision is in [order-without-clocks](../order-without-clocks.md).
+The decision is in [order-without-clocks](../decisions/cluster/order-without-clocks.md).
 
 | Test | What became of it |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests changed for version 8 of the client wire
 
-**Second reading, in [the ninth check](../checking-the-promises-9.md).** As strict. The hellos are still compared whole, and both neighbours of the spoken versions are refused. Two TypeScript helpers skip the newest version, which `lost-history.test.ts` checks.
+**Second reading, in [the ninth check](../runs/0.4.0/checking-the-promises-9.md).** As strict. The hellos are still compared whole, and both neighbours of the spoken versions are refused. Two TypeScript helpers skip the newest version, which `lost-history.test.ts` checks.
 
 Clients now speak versions 7 and 8, so their hellos begin with the newest. No limit, timing or seed has changed.
 

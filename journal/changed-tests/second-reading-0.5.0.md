@@ -25,7 +25,7 @@ The reader wrote none of these changes. Verdicts are from reading, unless they s
 | `BusyGatewayTest`, `GatewayAffinityTest` | [Both are traced](core.md). The first is stricter, and the second demands the same of its fault |
 | The scenarios `restore-at` and `http-ids` | Their seeds 8300 and 8302 pass with three groups. The first failures were not recorded well enough to trace |
 | Seed 1100400599 | The oracle allowed one refusal for each delete without an answer. Since `51508e84` it allows any number, which no page had listed. That is looser, but no promise has such a count, and the delete by id that follows must work |
-| Trap 16, and the proof behind opens and ages | They now have [traps that are caught](../one-log-traps.md) |
+| Trap 16, and the proof behind opens and ages | They now have [traps that are caught](../decisions/verify/one-log-traps.md) |
 
 ## Those that changed for 0.5.0
 

@@ -1,8 +1,8 @@
 # Tests changed by tidying
 
-**Second reading, in [the ninth check](../checking-the-promises-9.md).** As strict. Only names and signatures changed.
+**Second reading, in [the ninth check](../runs/0.4.0/checking-the-promises-9.md).** As strict. Only names and signatures changed.
 
-No test was removed, and no assertion, limit or seed changed. See [tidying](../tidying.md).
+No test was removed, and no assertion, limit or seed changed. See [tidying](../decisions/build/tidying.md).
 
 | Test | Change |
 |---|---|

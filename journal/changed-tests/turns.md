@@ -1,6 +1,6 @@
 # Tests changed for turns in one group
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** The change to `aTurnThatIsNotRenewedLapses` follows the new rule, and its assertion is the same.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** The change to `aTurnThatIsNotRenewedLapses` follows the new rule, and its assertion is the same.
 
 | Test | Change | Why it is as strict |
 |---|---|---|

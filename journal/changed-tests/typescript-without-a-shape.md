@@ -1,6 +1,6 @@
 # A test changed with the limit of TypeScript without a shape
 
-**Second reading, in [the ninth check](../checking-the-promises-9.md).** Stricter as a test, since it names the error. But it gives up the old one's aim, and now demands the refusal that was listed as a bug.
+**Second reading, in [the ninth check](../runs/0.4.0/checking-the-promises-9.md).** Stricter as a test, since it names the error. But it gives up the old one's aim, and now demands the refusal that was listed as a bug.
 
 | Test | What replaces it |
 |---|---|

@@ -1,6 +1,6 @@
 # Tests that changed when Java stopped guessing
 
-The old rule was that a built record is an edit of what lies under its key. The new one is in [A program never guesses](../never-guessing.md). Tests that demanded a merge now demand a refusal, and the same result by one of the allowed ways.
+The old rule was that a built record is an edit of what lies under its key. The new one is in [A program never guesses](../decisions/client/never-guessing.md). Tests that demanded a merge now demand a refusal, and the same result by one of the allowed ways.
 
 ## Removed from `VersionsTest`
 
@@ -61,7 +61,7 @@ The changed tests were read against 0.3.0, and every removed test's name is list
 
 ## In 0.6.0
 
-[Two rules](../two-rules-for-unknown-fields.md) replaced identities and traces, so older bug pages name some tests that are gone.
+[Two rules](../decisions/client/two-rules-for-unknown-fields.md) replaced identities and traces, so older bug pages name some tests that are gone.
 
 | Test | Change |
 |---|---|

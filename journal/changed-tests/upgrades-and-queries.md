@@ -1,6 +1,6 @@
 # Upgrades, live queries and the chart
 
-**Second reading, in [the eighth check](../checking-the-promises-8.md).** As strict.
+**Second reading, in [the eighth check](../runs/0.4.0/checking-the-promises-8.md).** As strict.
 
 | Test | Change |
 |---|---|

@@ -1,6 +1,6 @@
 # Changed tests: incomplete replicas, witnesses and bookmarks
 
-The rules are in [votes and witnesses](../votes-and-witnesses.md).
+The rules are in [votes and witnesses](../decisions/replication/votes-and-witnesses.md).
 
 ## An incomplete replica has no vote
 

@@ -32,7 +32,7 @@
   </dependencies>
 
   <profiles>
-    <!-- Puts Jazzer on the test class path; journal/frames.md tells how to run it. -->
+    <!-- Puts Jazzer on the test class path; journal/decisions/gateway/frames.md tells how to run it. -->
     <profile>
       <id>fuzz</id>
       <dependencies>

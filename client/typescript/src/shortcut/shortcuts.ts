@@ -27,8 +27,8 @@ export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';
 export function defaultShortcutPolicy(): ShortcutPolicy {
   const { process } = globalThis as { process?: { versions?: { node?: string } } };
   // So `toAnyGateway` is off by default in a browser. It makes a turn on a hot object four hops long in place of six;
-  // the time that this gains was not measured (journal/typescript-shortcuts.md). Turn it on if pages can reach every
-  // server.
+  // the time that this gains was not measured (journal/decisions/typescript/typescript-shortcuts.md). Turn it on if
+  // pages can reach every server.
   return process?.versions?.node && typeof document === 'undefined' ? 'toAnyGateway' : 'toGivenGateways';
 }
 

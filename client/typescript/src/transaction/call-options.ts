@@ -7,8 +7,8 @@ export interface TransactionOptions {
   /** Names the transaction in the cluster's list of hot objects. It has at most 64 characters. */
   readonly label?: string;
   // Off by default, as a page then shows writes that may yet fail. It takes the round trip out of what the user waits
-  // for; that gain was not measured (journal/everyday.md). Turn it on for a gesture that seldom loses, on a page that
-  // marks what is pending.
+  // for; that gain was not measured (journal/decisions/client/everyday.md). Turn it on for a gesture that seldom loses,
+  // on a page that marks what is pending.
   /** Has this connection's live queries show the writes at once, as pending, until the transaction is in the view or has failed. */
   readonly optimistic?: boolean;
   /** How long it may run again, wait and reconnect. The default is the connection's. */
@@ -25,8 +25,8 @@ export interface TransactionOptions {
    */
   readonly signal?: AbortSignal;
   // Off by default, as it needs an outline and keeps other writers waiting. It lets a slow body commit among quick
-  // rivals; that gain was not measured as a rate (journal/slow-holders.md). Turn it on for a body that may take over a
-  // second on objects that others write.
+  // rivals; that gain was not measured as a rate (journal/decisions/store/slow-holders.md). Turn it on for a body that
+  // may take over a second on objects that others write.
   /**
    * Says that the body takes long. The transaction then waits for its turn before the body runs at all, and may keep other writers
    * waiting for as long as it has said. Without this, a body that overruns a turn of a second and loses is refused as `tooSlow`.

@@ -42,7 +42,7 @@ interface Line {
 }
 
 /**
- * Makes overlapping writes of one entry end as the last that was started (journal/order-of-writes.md).
+ * Makes overlapping writes of one entry end as the last that was started (journal/decisions/client/order-of-writes.md).
  *
  * Each entry or field that calls write has a line, in the order in which the calls began. Those at its front form the *wave*, and may be
  * sent. The others wait until the wave has committed or ended. A wave is one call, or any number that commute, or any number whose writes

@@ -65,7 +65,7 @@ public final class HawserBuilder {
     public HawserBuilder onlyGivenAddresses() {
         // Off by default, so that a process outlives the gateways that it was given. It spares the dials to addresses
         // that cannot be reached; that gain was not measured. Turn it on behind a proxy. No journal entry is about this
-        // switch; journal/gateway-affinity.md tells how gateways are chosen.
+        // switch; journal/decisions/gateway/gateway-affinity.md tells how gateways are chosen.
         this.learnsGateways = false;
         return this;
     }
@@ -76,8 +76,9 @@ public final class HawserBuilder {
      */
     public HawserBuilder withoutShortcuts() {
         // Off by default, as a hot object is slower without shortcuts: in one noisy run its commits took 16.5 ms at the
-        // median, against 11.1 (journal/shortcut.md). It saves a connection and the entries that arrive twice; that
-        // gain was not measured on real servers. Turn it on if a process may have only one connection.
+        // median, against 11.1 (journal/decisions/client/shortcut.md). It saves a connection and the entries that
+        // arrive twice; that gain was not measured on real servers. Turn it on if a process may have only one
+        // connection.
         this.takesShortcuts = false;
         return this;
     }
@@ -89,8 +90,8 @@ public final class HawserBuilder {
      */
     public HawserBuilder asOperator() {
         // Off by default, as it takes the admin right and gives up leaving a gateway that is cut off. It gains answers
-        // during an outage, and any number of shares: a backup of 100,000 empty ones took 8.7 s (journal/backup.md).
-        // Turn it on only in tools that inspect, mend or back up a cluster.
+        // during an outage, and any number of shares: a backup of 100,000 empty ones took 8.7 s
+        // (journal/decisions/cli/backup.md). Turn it on only in tools that inspect, mend or back up a cluster.
         this.operator = true;
         return this;
     }
@@ -99,7 +100,7 @@ public final class HawserBuilder {
     public HawserBuilder tls() {
         // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain
         // was not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
-        // journal/cost-of-tls.md.
+        // journal/runs/0.2.0/cost-of-tls.md.
         this.tls = true;
         return this;
     }

@@ -111,8 +111,8 @@ public final class TransactionOptions {
      */
     public TransactionOptions longRunning(Duration bodyTime, Consumer<Transaction> outline) {
         // Off by default, as it needs an outline and keeps other writers waiting. It lets a slow body commit among
-        // quick rivals; that gain was not measured as a rate (journal/slow-holders.md). Turn it on for a body that may
-        // take over a second on objects that others write.
+        // quick rivals; that gain was not measured as a rate (journal/decisions/store/slow-holders.md). Turn it on for
+        // a body that may take over a second on objects that others write.
         var said =
                 new LongRunning(HawserBuilder.requirePositive(bodyTime, "bodyTime"), Objects.requireNonNull(outline));
         return new TransactionOptions(label, deadline, id, awaitsView, durableListener, afterTime, stageListener, said);
@@ -121,9 +121,9 @@ public final class TransactionOptions {
     /** Reports a commit as soon as it is durable. A local read straight afterwards may not show it yet. */
     public TransactionOptions untilDurable() {
         // Off by default, as a caller expects to read its own write. It saves the wait for the view: under load in the
-        // first version, 11.3 ms at the median against 26.5 (journal/baseline.md). In the simulation, it now saves an
-        // idle cluster only 8.3 ms against 8.9 (journal/bugs/views-against-real-time.md). Turn it on for a writer that
-        // does not read back, above all on a slow link.
+        // first version, 11.3 ms at the median against 26.5 (journal/runs/0.1.0/baseline.md). In the simulation, it now
+        // saves an idle cluster only 8.3 ms against 8.9 (journal/bugs/views-against-real-time.md). Turn it on for a
+        // writer that does not read back, above all on a slow link.
         return new TransactionOptions(
                 label, deadline, id, false, durableListener, afterTime, stageListener, longRunning);
     }

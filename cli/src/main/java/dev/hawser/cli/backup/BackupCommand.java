@@ -44,7 +44,7 @@ public final class BackupCommand extends PrintingCommand {
     private int patienceSeconds = 300;
 
     // Off by default, as it stops all writes. It gains a backup that lacks no commit. Turn it on when the data moves to
-    // another cluster (journal/last-backup.md).
+    // another cluster (journal/decisions/cli/last-backup.md).
     @Option(
             names = "--last",
             description =

@@ -39,7 +39,7 @@ public final class ConnectOptions {
 
     // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain was
     // not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
-    // journal/cost-of-tls.md.
+    // journal/runs/0.2.0/cost-of-tls.md.
     @Option(names = "--tls", description = "Use TLS, and trust the authorities that the JVM trusts.")
     private boolean tls;
 

@@ -101,7 +101,7 @@ public final class ClusterCommand {
         // Off by default, as a cluster on loopback needs no security, and each client would need a token. It gains a
         // trial of rights and TLS; that gain was not measured. Turn it on to try those, or to measure as in production.
         // One run cost a tenth more of the servers' processor time and 1 to 2 ms at the median
-        // (journal/cost-of-tls.md).
+        // (journal/runs/0.2.0/cost-of-tls.md).
         @Option(names = "--secure", description = "Use TLS and tokens, with trial certificates.")
         private boolean secure;
 

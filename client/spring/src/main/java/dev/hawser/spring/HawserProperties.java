@@ -25,13 +25,13 @@ public record HawserProperties(
         @DefaultValue("127.0.0.1:7400") List<String> addresses,
         // Off by default, so that a process outlives the gateways that it was given. It spares the dials to addresses
         // that cannot be reached; that gain was not measured. Turn it on behind a proxy. No journal entry is about this
-        // switch; journal/gateway-affinity.md tells how gateways are chosen.
+        // switch; journal/decisions/gateway/gateway-affinity.md tells how gateways are chosen.
         @DefaultValue("false") boolean onlyGivenAddresses,
         @DefaultValue("10s") Duration connectTimeout,
         @DefaultValue("10s") Duration deadline,
         // Off by default, as it needs a cluster with certificates. It gains privacy and lets a token be sent; that gain
         // was not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
-        // journal/cost-of-tls.md.
+        // journal/runs/0.2.0/cost-of-tls.md.
         @DefaultValue("false") boolean tls,
         @Nullable File trust,
         @Nullable String token,

@@ -62,7 +62,8 @@ public final class ClusterPlan {
     public ClusterPlan spreadShares() {
         // Off by default, as it puts neighbours into different groups: 88% of the pairs in 'peak', against 17%. It
         // evens the load: the busiest group of 'moves' gets 24% of the picks, against 29%. Both are computed
-        // (journal/placement.md). Turn it on if busy shares have neighbouring names and seldom share a commit.
+        // (journal/decisions/cluster/placement.md). Turn it on if busy shares have neighbouring names and seldom share
+        // a commit.
         placement = SharePlacement.SPREAD;
         return this;
     }
@@ -100,7 +101,7 @@ public final class ClusterPlan {
         // Off by default, as a cluster on loopback needs no security, and each client would need a token. It gains a
         // trial of rights and TLS; that gain was not measured. Turn it on to try those, or to measure as in production.
         // One run cost a tenth more of the servers' processor time and 1 to 2 ms at the median
-        // (journal/cost-of-tls.md).
+        // (journal/runs/0.2.0/cost-of-tls.md).
         secured = true;
         return this;
     }
@@ -108,8 +109,8 @@ public final class ClusterPlan {
     /** Has the servers warm up as those of {@code hawser server} do. Tests would only be slowed by that. */
     public ClusterPlan warmedUp() {
         // Off by default, as it takes a second or two of each start. In one run each, it cut the p95 of calls at a
-        // restarted server's first lead from 363-884 ms to 65-101 (journal/handing-over.md). Turn it on to measure
-        // latency across restarts.
+        // restarted server's first lead from 363-884 ms to 65-101 (journal/decisions/host/handing-over.md). Turn it on
+        // to measure latency across restarts.
         warmedUp = true;
         return this;
     }

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * The JVM options that a server's {@code memory} setting stands for. The whole heap is claimed and touched at the start,
- * since page faults under load cost more than any collector's pauses. See {@code journal/collector.md}.
+ * since page faults under load cost more than any collector's pauses. See {@code journal/decisions/host/collector.md}.
  */
 public final class FixedHeap {
     private static final String LIMIT = "-Xmx";

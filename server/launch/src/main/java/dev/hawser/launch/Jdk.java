@@ -14,7 +14,7 @@ public record Jdk(Path home, int version) {
     static final String ZGC = "-XX:+UseZGC";
 
     /**
-     * It has one generation, because the generational mode of JDK 25 crashes now and then. See {@code journal/collector.md}. Its control
+     * It has one generation, because the generational mode of JDK 25 crashes now and then. See {@code journal/decisions/host/collector.md}. Its control
      * thread would wake a thousand times a second, which costs an idle server about as much as all else that it does.
      */
     static final List<String> SHENANDOAH = List.of(

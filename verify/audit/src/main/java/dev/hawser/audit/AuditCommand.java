@@ -60,8 +60,8 @@ public final class AuditCommand implements Callable<Integer> {
     private int stormWriters;
 
     // Off by default, as it needs Linux and spare cores. Without it, an audit takes no shortcut at all
-    // (journal/audit.md); how many more bugs it finds was not measured. Turn it on after a change to turns or
-    // shortcuts, and for a release.
+    // (journal/decisions/verify/audit.md); how many more bugs it finds was not measured. Turn it on after a change to
+    // turns or shortcuts, and for a release.
     @Option(
             names = "--rush",
             description = "Keeps one object hot and many commits in flight throughout, and lets clients take shortcuts."
@@ -70,13 +70,13 @@ public final class AuditCommand implements Callable<Integer> {
 
     // Off by default, as it needs a local cluster. It checks the promises while shares move; how many more bugs it
     // finds was not measured. Turn it on after a change to moving, and for a release
-    // (journal/checking-the-promises.md).
+    // (journal/runs/0.3.0/checking-the-promises.md).
     @Option(names = "--moves", description = "Keeps moving the local cluster's shares between groups.")
     private boolean moves;
 
     // Off by default, as it needs a local cluster and time for the restores. It checks that each backup is of one
     // moment; how many more bugs it finds was not measured. Turn it on after a change to backups, and for a release
-    // (journal/checking-the-promises.md).
+    // (journal/runs/0.3.0/checking-the-promises.md).
     @Option(
             names = "--backups",
             description = "Keeps backing the local cluster up, and restores each backup afterwards.")
@@ -107,9 +107,9 @@ public final class AuditCommand implements Callable<Integer> {
                     "Deals its servers evenly to 3 or more zones. Kills, freezes and cuts then take a whole zone.")
     private int zones;
 
-    // Off by default, as it needs a local cluster and more processor time (journal/cost-of-tls.md). It checks rights
-    // and quotas too; how many more bugs it finds was not measured. Turn it on after a change to security, and for a
-    // release.
+    // Off by default, as it needs a local cluster and more processor time (journal/runs/0.2.0/cost-of-tls.md). It
+    // checks rights and quotas too; how many more bugs it finds was not measured. Turn it on after a change to
+    // security, and for a release.
     @Option(
             names = "--secure",
             description = "Gives the local cluster TLS and tokens, and tries the rights and quotas.")

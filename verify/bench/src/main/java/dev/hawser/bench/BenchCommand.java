@@ -112,7 +112,7 @@ public final class BenchCommand implements Callable<Integer> {
     private List<String> jvmOptions = new ArrayList<>();
 
     // Off by default, as clients take shortcuts. It gains only a comparison: in one noisy run, 16.5 ms at the median
-    // without them and 11.1 with (journal/shortcut.md). Turn it on to measure what they are worth.
+    // without them and 11.1 with (journal/decisions/client/shortcut.md). Turn it on to measure what they are worth.
     @Option(names = "--no-shortcuts", description = "Take all turns through each process's own gateway.")
     private boolean noShortcuts;
 

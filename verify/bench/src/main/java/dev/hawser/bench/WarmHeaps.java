@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * JVM options for a measured run on one machine: heaps of a fixed size, in huge pages that are touched beforehand. With
- * heaps that grow, the page faults of so many JVMs starve the run. See {@code journal/collector.md}.
+ * heaps that grow, the page faults of so many JVMs starve the run. See {@code journal/decisions/host/collector.md}.
  */
 final class WarmHeaps {
     private static final int LEAST_CONTAINERS = 100_000;

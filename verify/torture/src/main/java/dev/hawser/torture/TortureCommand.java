@@ -59,7 +59,7 @@ public final class TortureCommand implements Callable<Integer> {
 
     // Off by default, as it wants more servers and a longer run. It checks an operator's changes amid faults; how many
     // more bugs it finds was not measured. Turn it on after a change to membership or placement, and for a release
-    // (journal/operator-drill.md).
+    // (journal/runs/0.2.0/operator-drill.md).
     @Option(
             names = "--changes",
             description = "Add, drain, replace, remove and restart servers, and add groups, with and without faults.")

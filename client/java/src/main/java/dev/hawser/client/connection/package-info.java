@@ -24,7 +24,7 @@
  * current, so its commits wait up to 1.5 s more for a session. Gateways tell their sessions of each other.
  *
  * <p>A gateway that is <b>stopping</b> gives its processes notice, a few at a time, and goes on serving them. After 10
- * s those that have not moved are sent away (journal/handing-over.md).
+ * s those that have not moved are sent away (journal/decisions/host/handing-over.md).
  */
 @NullMarked
 package dev.hawser.client.connection;

@@ -61,7 +61,7 @@ final class WeakIdentityMap<V> {
     /**
      * Entries in the order of their arrival, and an index of them with linear probing, which is never more than half full. The
      * collector must visit every entry, and does so much faster in that order than in the order of their hashes. See
-     * {@code journal/one-log/client.md}.
+     * {@code journal/decisions/client/one-log-client.md}.
      */
     private static final class Stripe<V> {
         private static final int LEAST_ENTRIES = 8;

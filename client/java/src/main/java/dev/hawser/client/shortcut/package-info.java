@@ -8,7 +8,7 @@
  * holds only the shares of that one group, and the hub there keeps only their tails.
  *
  * <p>With one data group that is all of them, so the grant carries the view. Most of it goes ahead, while the last
- * holder's attempt is replicated. That attempt has a small batch of its own (journal/one-group-handoff.md).
+ * holder's attempt is replicated. That attempt has a small batch of its own (journal/decisions/store/one-group-handoff.md).
  *
  * <p>With several groups, a holder's other shares still come from its gateway. Just before it asks for the turn, and
  * again when it hears that it is next, the process fetches an <b>excerpt</b> of them: each share's entries as far as

@@ -8,7 +8,7 @@ import dev.hawser.kernel.runtime.WaitForecast;
  * stale long before it is slow enough for the {@link Limiter}, and the losers then take the leader's time from those that could commit.
  *
  * <p>It allows at least one and a half times what carries the process's best recent rate without any queue. So it does not slow a process that loses
- * because its link is long. See {@code journal/one-log/moves.md}.
+ * because its link is long. See {@code journal/decisions/client/one-log-moves.md}.
  */
 final class ContentionLimit {
     /** Fewer losses than one in so many cost the leader less than a lower limit would leave it idle. */

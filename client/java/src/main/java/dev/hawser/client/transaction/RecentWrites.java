@@ -5,7 +5,7 @@ import java.util.BitSet;
 /**
  * A Bloom filter of the keys that a busy process's own commits have lately changed in its view. It spares the loop the comparison of a
  * run's reads with a view that is only a moment newer than the one that the body's thread compared them with. What other processes
- * have written in that moment is left to the leader. See {@code journal/one-log/client.md}.
+ * have written in that moment is left to the leader. See {@code journal/decisions/client/one-log-client.md}.
  */
 final class RecentWrites {
     private static final long MOMENT_MICROS = 5_000;

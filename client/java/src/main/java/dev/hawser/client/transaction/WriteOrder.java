@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes overlapping writes of one entry end as the last that was started (journal/order-of-writes.md).
+ * Makes overlapping writes of one entry end as the last that was started (journal/decisions/client/order-of-writes.md).
  *
  * <p>Each entry or field that calls write has a line, in the order in which the calls began. Those at its front form the <i>wave</i>, and
  * may be sent. The others wait until the wave has committed or ended. A wave is one call, or any number that commute, or any number whose

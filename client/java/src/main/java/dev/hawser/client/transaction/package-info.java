@@ -7,7 +7,7 @@
  * <h2>Overload</h2>
  *
  * <p>Work waits in the process, before its body has run, where it has no snapshot to go stale and costs the cluster
- * nothing (journal/admission.md).
+ * nothing (journal/decisions/client/admission.md).
  *
  * <ol>
  *   <li><b>A limit on delay.</b> A process limits its attempts in flight by how long they take to come back in its view. If

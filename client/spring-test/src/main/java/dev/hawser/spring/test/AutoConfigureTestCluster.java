@@ -26,7 +26,8 @@ public @interface AutoConfigureTestCluster {
     int servers() default 1;
 
     // Off by default, as most tests are not about rights. It lets a test try tokens and TLS; what it adds to a test's
-    // time was not measured (journal/cost-of-tls.md has the cost under load). Turn it on to test what a token may do.
+    // time was not measured (journal/runs/0.2.0/cost-of-tls.md has the cost under load). Turn it on to test what a
+    // token may do.
     /** Whether the cluster demands TLS and tokens. The application's connection gets all rights. */
     boolean secured() default false;
 }

@@ -7,7 +7,7 @@ import java.util.Arrays;
  *
  * <p>One look-up in a large heap waits for memory about ten times in a row, as each pointer leads to the next. The waits of different
  * look-ups can overlap, but only if their loads lie close together with no hard branch between them. So all keys go down together, a
- * level at a time: one short loop loads their nodes, and only then does another search them. See {@code journal/store-cost.md}.
+ * level at a time: one short loop loads their nodes, and only then does another search them. See {@code journal/decisions/store/store-cost.md}.
  */
 public final class Prefetcher {
     /** Enough to keep the memory busy, and few enough that all which they bring stays in the second-level cache. */

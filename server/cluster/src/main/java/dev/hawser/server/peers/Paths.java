@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 /**
  * The mesh that all but Raft's messages and heartbeats take, because it goes round a broken path by way of a third server.
  * So a gateway reaches every leader that any of its neighbours does, and a group that it still cannot reach is very likely without a
- * majority. Raft seldom needs such help, since a group elects a leader that has a majority. See {@code journal/silence.md}.
+ * majority. Raft seldom needs such help, since a group elects a leader that has a majority. See {@code journal/decisions/cluster/silence.md}.
  *
  * <p>It routes by what {@link Liveness} and {@link Leaders} have heard. Any thread may ask and send, and the control loop chooses the ways.
  */

@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
  *
  * <p>A look-up in a large heap waits for memory several times in a row: for the share, its index, the page's slots and the record. The waits
  * of different look-ups can overlap, but only if their loads lie close together with no hard branch between them. So each kind of load has
- * a short loop of its own. See {@code journal/one-log/store.md}.
+ * a short loop of its own. See {@code journal/decisions/store/one-log-store.md}.
  */
 public final class SharePrefetcher {
     /** Enough to keep the memory busy, and few enough that all which they bring stays in the nearer caches. */

@@ -9,7 +9,7 @@
  * only if the worse half would bear at most 80% of the load, by a later sample. A turn counts as ten commits, and a
  * commit that crosses as four more on each side, so at most 7.5% may cross. For memory it is the bytes that are halved,
  * and up to 30% may cross. The directory then adds a group and moves eight shares at a time
- * (journal/one-log/splitting.md).
+ * (journal/decisions/host/one-log-splitting.md).
  *
  * <p>The directory's leader plans one step at a time: vacate servers that are draining or have been down for three
  * minutes, separate zones, even out replicas, even out leaders. It waits for a server that has just started, rather
@@ -21,12 +21,12 @@
  * the quickest store. If for 10 s a leader's is over 1.5 times that of a follower that leads nothing, and 1 ms more,
  * the lead moves there. The first 20 s after a change of any leader do not count.
  * What then moves with the lead is put down to load, and is allowed for in the next ten minutes
- * (journal/best-leader.md). By the same measure, over 30 s, a follower's replica moves to a store that holds none, at most once in
+ * (journal/decisions/host/best-leader.md). By the same measure, over 30 s, a follower's replica moves to a store that holds none, at most once in
  * ten minutes. A follower with a clearly worse latency stands last in an election, and is passed over in a handover.
  * The winner of an election keeps the lead, unless it leads another group or was known to be far slower.
  *
  * <p>Among several groups, a server that leads far more slowly than the others, as one on a failing host does, is made
- * to lead nothing for up to ten minutes. As a follower it delays nobody (journal/slow-leaders.md). Nor is a lead handed
+ * to lead nothing for up to ten minutes. As a follower it delays nobody (journal/decisions/host/slow-leaders.md). Nor is a lead handed
  * to a server whose loops wait far longer for a processor than the leader's do, unless the leader must go and there is
  * no other.
  *

@@ -21,7 +21,7 @@
  *
  * <p>One long task, such as applying a huge commit, can keep a replica's loop from sending anything. The server's
  * control loop then repeats that replica's last beats, or its answer to one, for up to 2.25 s ({@code KeepAlive}). So a
- * busy leader keeps its place, and one whose loop hangs is replaced after about 2.7 s (journal/busy-replicas.md).
+ * busy leader keeps its place, and one whose loop hangs is replaced after about 2.7 s (journal/decisions/replication/busy-replicas.md).
  *
  * <p>On a narrow link between servers, one append or one piece of a checkpoint takes longer than an election timeout.
  * So the receiver returns a receipt for each message of 32 KB or more, and nothing large is repeated until its receipt

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * processes. A process whose shares are spread wider than a range gains nothing from any gateway, and moves only to even out the load.
  *
  * <p>It takes more to make a process leave than to let it come, both in load and in distance. So nobody is sent back and forth. See
- * {@code journal/gateway-affinity.md}.
+ * {@code journal/decisions/gateway/gateway-affinity.md}.
  */
 public final class Ring {
     /** While there are few processes, the mean says little. So a gateway always has room for this many more than that. */

@@ -21,7 +21,7 @@
  * <p>A gateway also tells each process where to go if the session is lost: back to itself, then to its neighbours, and
  * to stores last. A gateway that reaches no group keeps a process if it hears all of that process's other gateways,
  * since they are no better off. Otherwise, during an outage of the whole cluster, a process only asks the other
- * gateways whether it is over, and then returns to its own (journal/gateway-affinity.md).
+ * gateways whether it is over, and then returns to its own (journal/decisions/gateway/gateway-affinity.md).
  */
 @NullMarked
 package dev.hawser.server.gateway.affinity;

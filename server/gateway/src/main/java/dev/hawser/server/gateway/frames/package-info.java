@@ -18,7 +18,7 @@
  * <h2>Slow links</h2>
  *
  * <p>Frames have no queue. A session's next frame is made when its link has room, so a slow process costs a gateway one
- * frame and one share's net change at most (journal/slow-links.md). That frame keeps its shares as they were. All
+ * frame and one share's net change at most (journal/decisions/gateway/slow-links.md). That frame keeps its shares as they were. All
  * frames together may keep a fifth of the heap alive in that way, and beyond it those that are furthest from their end
  * lose their sessions (journal/bugs/old-copies-pile-up.md).
  *

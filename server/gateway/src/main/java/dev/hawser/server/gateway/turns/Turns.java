@@ -81,7 +81,7 @@ public final class Turns {
 
     /**
      * Lets a loser run again without queueing, once. Its snapshot has gone stale in a backlog, so its keys are seldom contended. And a turn
-     * costs a leader as much as ten commits, so those of all such losers would keep the backlog alive. See {@code journal/new-leaders.md}.
+     * costs a leader as much as ten commits, so those of all such losers would keep the backlog alive. See {@code journal/decisions/host/new-leaders.md}.
      */
     public void waiveNext(TxId id) {
         if (waived.add(id) && waived.size() > MAX_WAIVED) {

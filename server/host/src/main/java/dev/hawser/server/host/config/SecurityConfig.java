@@ -46,7 +46,7 @@ public record SecurityConfig(
     // Security is off by default, as it needs certificates and keys, and without it a server keeps to loopback. It
     // gains privacy and rights by share; that gain was not measured. Turn it on whenever other machines can reach the
     // server. One run cost a tenth more of the servers' processor time and 1 to 2 ms at the median
-    // (journal/cost-of-tls.md).
+    // (journal/runs/0.2.0/cost-of-tls.md).
     static boolean isWanted(Settings settings) {
         return Stream.of(CERTIFICATE, KEY, AUTHORITY, TOKEN_KEY, JWKS_URL, ISSUER, AUDIENCE)
                 .anyMatch(settings::has);

@@ -49,8 +49,8 @@ public record ServerConfig(
     private static final int MAX_THREADS = 64;
     // Off by default, as it lets anyone on the network read and change everything. It spares an operator the
     // certificates and the cost of TLS, which in one run was a tenth of the servers' processor time and 1 to 2 ms at
-    // the median (journal/cost-of-tls.md). Turn it on only for a trial, or on a network that only trusted programs can
-    // reach.
+    // the median (journal/runs/0.2.0/cost-of-tls.md). Turn it on only for a trial, or on a network that only trusted
+    // programs can reach.
     private static final String OPEN_NETWORK = "security.allow-unsecured-network";
 
     /**
@@ -91,7 +91,7 @@ public record ServerConfig(
                 maxConnections,
                 // Off by default, as it opens a second port that asks for no token. It gains metrics and the probes of
                 // health and readiness; neither that gain nor its cost was measured. Turn it on in production, on a
-                // network that you trust (journal/seeing-a-slow-server.md).
+                // network that you trust (journal/decisions/host/seeing-a-slow-server.md).
                 settings.address("monitor.listen").orElse(null),
                 settings.choice("log.level", "info", List.of("error", "warn", "info", "debug", "trace")),
                 Tuning.from(settings, maxConnections),

@@ -4,7 +4,7 @@
  * <p>A lane sends its small first attempts on one group as a <b>bundle</b>. Bundles wait as bytes, behind reruns and
  * all other commands, so a backlog costs the leader nothing. It commits the attempts that plainly pass straight from
  * those bytes, and answers them together. Under load another thread reads and decrypts the bundles. That thread also
- * writes for the leader, but only while the leader's is over 85% busy (journal/one-log/intake.md).
+ * writes for the leader, but only while the leader's is over 85% busy (journal/decisions/store/one-log-intake.md).
  *
  * <p>A leader's packets would be its batches times its gateways. So once 2,000 commits a second share a batch with
  * another, a sole data group spares it in two ways. If two thirds of the writers make no more than 40 commits a second,
@@ -13,7 +13,7 @@
  * many commits, it is <b>crowded</b>: hubs take the feed, and their lanes' votes, from followers. A follower feeds only
  * what it has applied, and answers no question. A hub leaves it if the feed is 20 ms late for a time that the leader
  * has named, and then prefers any other follower for ten seconds.
- * It also prefers another if its own is often 10 ms late (journal/one-log/feeds.md). Crowded or not, a sole
+ * It also prefers another if its own is often 10 ms late (journal/decisions/store/one-log-feeds.md). Crowded or not, a sole
  * group sends its feed at once only to a gateway where a vote, a turn or a view waits for it. The others get it within
  * 8 ms.
  */

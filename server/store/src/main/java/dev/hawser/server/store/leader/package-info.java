@@ -8,9 +8,9 @@
  * A sole group has up to 16 in flight, and while half of those are free, a batch takes at most 256 bundled attempts. An
  * attempt on a hot key does not wait for that. It gets a small batch of its own, which other servers' gateways are fed
  * only with the next one. A group does nothing else while it applies a batch, so what one attempt may cost is bounded
- * before any of it is spent (journal/hostile-clients.md).
+ * before any of it is spent (journal/decisions/store/hostile-clients.md).
  *
- * <p>The leader suggests two margins around the present (journal/closed-times.md, journal/handoff.md):
+ * <p>The leader suggests two margins around the present (journal/decisions/store/closed-times.md, journal/decisions/store/handoff.md):
  *
  * <ul>
  *   <li><b>Headroom.</b> A busy group proposes a time a few milliseconds ahead. The votes are usually in before its

@@ -23,7 +23,7 @@
  * which no attempt passes any more, so a late copy applies nothing. An unknown or a long call is only a gap between two
  * ranges, and holds nothing else back. An id that was fenced or adopted first is exempt. A commit across groups stays
  * until each of its own groups has said that it has decided it, since one that is still prepared will ask for the vote
- * (journal/one-log/outcomes.md).
+ * (journal/decisions/store/one-log-outcomes.md).
  *
  * <p><b>All else is forgotten by time:</b> the application's ids, fences, unknowns, and the ranges themselves. A ledger
  * takes no attempt of an id that was born below its floor. Forgotten ids resolve as <i>expired</i>. The floor moves
@@ -33,7 +33,7 @@
  * commit stays for a day, and not an hour, unless its sender has said that it heard the outcome.
  *
  * <p>An id serves one transaction. The process that minted it sees to that. Any other process must first <i>adopt</i>
- * it, which is a {@code resolve} whose fences let only the adopter's attempts through (journal/adopting-ids.md).
+ * it, which is a {@code resolve} whose fences let only the adopter's attempts through (journal/decisions/store/adopting-ids.md).
  */
 @NullMarked
 package dev.hawser.server.store.ledger;

@@ -22,9 +22,9 @@
  *       keys then rest from slow turns for twice as long as it took. Slow requests leave the queue meanwhile, hold
  *       nobody off in any group, and return at their old ranks. So slow writers of like speed take a third of the time
  *       at most, and the oldest is served after each rest. A request for under a third of the slow turn is served
- *       during its rest, and may begin a shorter one (journal/slow-holders.md).
+ *       during its rest, and may begin a shorter one (journal/decisions/store/slow-holders.md).
  *   <li><b>Keep the place.</b> If a call times out while it waits for a busy object, its process's next call on that
- *       object continues from the same position in the queue (journal/kept-places.md). A new connection has no place.
+ *       object continues from the same position in the queue (journal/decisions/store/kept-places.md). A new connection has no place.
  *       So its first request for a key draws a head start by <b>lot</b> when it has waited three quarters of its time,
  *       or sooner if its turn is long for its deadline, which makes it as old as after n tries with a chance of 2 in n
  *       (journal/bugs/new-connection-starves.md).
@@ -32,7 +32,7 @@
  *       the leader.
  *   <li><b>No turn for keys that a rerun will not use.</b> While a process's reruns pick other keys, as a move picks
  *       any free slot, its losers run again at once. One asks for a turn when its rerun needs the same key, or after
- *       eight losses (journal/useless-turns.md).
+ *       eight losses (journal/decisions/client/useless-turns.md).
  * </ol>
  */
 @NullMarked

@@ -1,0 +1,66 @@
+# Closed shares
+
+**Status: current.**
+
+## The problem
+
+An import and `restore --shares` wrote into open shares, in many commits. The manual called three results limits, and each can show a container in no slot or in two:
+
+- Applications saw a part, and took it for the whole. After a crash they did so for ever.
+- To resume, the command wrote what the cluster lacked. Run after a move, it put the container back into its old slot.
+- A restored share held what had since moved to another.
+
+Eight fixed bugs came from loading lists and queues in pieces beside applications. `Sequence` had grown to 264 lines for that.
+
+## The rule
+
+A share that a load creates is closed from its birth. A share that is in use gets one commit. A note in each share says how far each file has come.
+
+## Where the mark lives
+
+| Option | Verdict |
+|---|---|
+| The ids that a recovery has closed | Only admins could fill, while an import takes just the write right. And a restored cluster has no such list |
+| An object in the share | It is exact at each moment, and backups have it. But frames, fetches, lookups and validation would each have to read it, on the commit's way |
+| Fill under a hidden name, and rename | The best for readers, but names are in references, rights, indexes and the history |
+| **A number in the share's entry in the directory** | Chosen. Gateways have the entry in hand wherever they check rights, and commits to open shares pay nothing |
+
+The number stands for the file, so another file cannot open a share that the first has left half filled. All restores share one number, as `--references by-name` creates shares that a later restore fills.
+
+A share is closed only at its creation. So a gateway with an old directory either does not know the share, and asks, or refuses too much. Nothing has to be pushed to gateways or awaited, and no session has a copy to take away. The refusal is `UNAVAILABLE`, which clients of 0.5.0 already wait out.
+
+The share also has a note in `$imports`, since a backup is cut in the history and not in the directory. A whole restore closes the shares whose notes say so. A backup whose moment lies between a share's creation and its first note [leaves the share out](../../bugs/a-backup-before-a-closed-shares-first-note.md).
+
+## Shares that are in use
+
+My first idea was to close those too. It is not safe: a gateway that follows the group but is cut off from the directory would stream the half. It would also let any writer stop a live yard, and a session whose hello names a closed share loses all its other shares with it.
+
+So they get one commit, of up to 32 MB or about 120,000 entries. Only differences count, so an edited export of a large share usually fits. More is refused. `--in-steps` remains, as otherwise nobody could add a large map to a share. Its commits follow one another, and each moves a cursor in the note. I dropped a note for each of many parallel transactions: an entry that was equal in the first run has no transaction, and would have been revived.
+
+What went: lists and queues in pieces, and the setting aside of swaps under a unique index. Both now work if they fit into a commit, and are refused if not.
+
+## Feeds and indexes
+
+A lookup that skipped a closed share could answer "none" just after the share had opened and a container had moved in. A feed that skipped it would have a gap. So both wait, as they do for a commit in doubt. The cost is real: a forgotten closed share stops every consumer whose pattern matches. `status` names it, and the restore says so. Operators' sessions, and so backups, do not wait.
+
+Once the share is open, its commits are history like any others. A mirror replays them one by one, and `snapshotAt` can show a moment among them.
+
+## Running again
+
+The note's key is a digest of the file's objects, so another name or other line ends change nothing. It is taken before columns adapt to the cluster's types, which may differ between two runs. A file with one changed row is another file, which [a second rule](../../bugs/a-corrected-file-revives-entries.md) catches.
+
+`--again` first only ignored finished notes. A crash then left shares that were finished in the first run and in the second, which nobody could tell apart. So notes count their runs.
+
+I did not let a failed import delete its own shares. A second run of the same file may have opened them meanwhile. `hawser discard` leaves that to the operator.
+
+## What it costs
+
+One server and the command shared four cores of a busy machine. The two releases ran in turn.
+
+| Import into new shares | 0.5.0 | Now |
+|---|---|---|
+| 600,000 rows of CSV, 400 shares | 9.0, 7.6 and 8.6 s | 8.8, 9.0 and 8.8 s |
+| The command's processor time for that | 15.9, 15.1 and 17.7 s | 18.7, 18.6 and 18.3 s |
+| 10,000 shares of one row, once | 6.2 s | 8.2 s |
+
+The first version took a third more processor time, as it surveyed the quotes of every line for all four separators. In a profile, the survey and the digest now have 3% of the samples each. Each share costs two more opens and notes. An import into shares that exist now also needs the directory, to learn which are closed.

@@ -1,0 +1,76 @@
+# The order of one connection's overlapping writes
+
+**Status: current.**
+
+## The problem
+
+A page saved each keystroke without waiting for the last. After a failover [the text ended as an earlier keystroke](../../bugs/typed-text-ends-as-an-earlier-keystroke.md), though every call had committed. Java's asynchronous calls did the same, and need no fault for it, since their bodies run side by side. The order must hold by default, and must not slow calls on other keys, commuting updates or hot keys.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Order only the first sending, as 0.5.0 did | An attempt that is lost or denied falls behind |
+| One write of a key in flight | 3,000 updates on a link of 50 ms would take 150 s |
+| A guard that names the call before, judged by the leader | It was built for 0.5.0 and undone: one stray attempt abandoned all behind it, and 2,500 of 3,000 were refused. It also needs a new message |
+| An optional call that replaces the write that waits | The default stays wrong, and a replaced call has no outcome |
+| Merge the waiting calls into one attempt | Each call has its own id and guards, and must fail alone |
+| **Waves** | Chosen. It needs nothing of the servers |
+
+Only the end matters. So a call may go without waiting if a later call that is held back overwrites it anyway, and the last goes once all others have committed. The 3,000 updates commit within 2 s on that link, which `TypedTextTest` holds. Small waves take turns, so that typed text does not flicker without a second fault. A wave of eight is bulk traffic, and stays open.
+
+An update marks its entry as commuting, and each field that it sets as overwritten. So updates of different fields, adds and computed updates never wait for each other. A call that has read the entry goes alone, as it would conflict anyway.
+
+## What went wrong
+
+- **Calls that pick other keys.** At first a call held its place at whatever its last run had written. In `CrowdedShareTest`, commits fell from over 1,100 to 5, since moves queued for each other's slots. Keeping only the entries that every run has written gave 1,084, against a least of 1,184. A call now also runs once more before it queues, if the process's reruns tend to pick other keys, and the test passes.
+- **A stuck glimpse.** We first let a TypeScript call keep its place while it waited for a lost group, which brought back [a fixed bug](../../bugs/an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md). It now keeps its place only in the shares that it waits for.
+
+## What it costs
+
+- Two blind writes of one entry take two round trips, where they took one. Writes of one entry that alternate between kinds, such as puts and updates, take one each.
+- In Java nobody can know what a body writes before it has run. So a call that writes waits for the first runs of its thread's earlier calls, for about 250 ms at most. A thread that starts slow and quick bodies together slows the quick ones by that, unless it declares the slow ones long.
+- If the last call fails, the entry ends as one of the wave before it, and not surely as the last of those.
+- Appends and the moves in a list are not ordered.
+
+## Measured
+
+`hawser bench moves --scale 0.05` and `storm --writers 100` ran in turn with and without the order, for 6 s each, with one server. Server and client shared four cores of a machine whose load changed between the pairs, so only the figures of one row compare.
+
+| Commits a second | Without | With |
+|---|---|---|
+| `moves`, with a line for every entry | 60,132 | 52,917 |
+| `moves`, with no line for a sole writer | 42,381 | 40,127 |
+| The same again | 42,482 | 36,614 |
+| `storm` | 948 | 1,296 |
+| The same again | 564 | 544 |
+
+A further run of `moves` with no line for a sole writer had no partner, and gave 38,595. So one process that moves containers as fast as it can loses 5 to 14%, and leaving out the sole writers' lines gained nothing that these runs show. Its attempts for each commit rose from 1.44 to 1.53 in every run. `storm` shows no cost beyond its noise.
+
+On a quiet machine and at full scale, 0.5.0 gave 117,000, 137,000 and 140,000 commits a second with 1.095 attempts. With the order it was 117,000, 133,000 and 110,000 with 1.109.
+
+## Where the further attempts come from
+
+Counters in the client gave these figures for the first 150,000 commits of `moves --scale 0.05`.
+
+| | Without | With |
+|---|---|---|
+| Reruns | 71,569 | 82,044 |
+| Second runs, to see whether a call needs the entries that it would queue for | | 9,113 |
+| Waits for an earlier body, none of them after the first 50,000 commits | | 1,902 |
+| Reruns after such a wait | | 154 |
+| Waits in an entry's line | | 6 |
+
+So the second runs are 87% of the difference, and the wait for earlier bodies is not the cause. A call that has lost keeps its place at its old slot until it has run again, and a later move that picks that slot runs once more. Its first run is not sent. The rule stays, since queueing at once did worse in `CrowdedShareTest`.
+
+We considered leaving out the calls that have read their entry. Validation serializes them, but in any order, so `put(key, {...get(key), text})` would again end as an earlier keystroke.
+
+The marks were a map of boxed hashes, and are now two arrays. The machine was too busy to time that.
+
+## The second reading
+
+It found [a refusal in outages](../../bugs/the-last-write-is-refused-in-an-outage.md) and [an overtaking after a pause](../../bugs/a-pause-lets-a-write-overtake-a-quick-body.md). 167 seeds of the simulation passed with both fixes.
+
+The limit of 250 ms stays, and promise 14 now names its conditions. With no limit, a body that waits for a later call would hang both, and one slow body would stop its thread's writes to all keys. With no wait, two quick writes would need no fault to swap. Ending an overtaken call as refused would make the promise free of time, but would fail programs that work today. That has not been tried.
+
+A write also waits behind an earlier one of the same entry that is in flight to a lost group, even if its own share is healthy. That one may still commit, so the order demands it.
