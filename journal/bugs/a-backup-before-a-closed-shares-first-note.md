@@ -18,4 +18,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** No stored format changes. A closed share takes two of the chronicle's 4,096 events.
 
+**What may be left.** Two gaps come from reading the code, and were not tried. A backup that connected before the switch to version 11 learns which shares are closed only once its gateway has told it of the switch. And a closed share that an operator writes before its first note would be restored open.
+
 **Test.** `ClosedSharesTest.aClosedShareThatHasNoNoteYetIsNotRestored`, `ContinuousBackupTest.noMomentHasAClosedShareBeforeItsFirstNote` and `ExactMomentsTest.aShareThatWasCreatedClosedAndHasBeenEmptiedIsKept`. The first replaces an expected failure, which demanded that the share come back closed.

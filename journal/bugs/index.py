@@ -7,8 +7,8 @@ import re
 import sys
 
 HARMS = ['lost data', 'wrong answer', 'security', 'crash', 'hang', 'broken promise']
-UNSHOWN = 'not reproduced'
-OPEN = ['open', 'partly fixed', UNSHOWN]
+UNSHOWN = ['not reproduced', 'open, without a test']
+OPEN = ['open', 'partly fixed', *UNSHOWN]
 # The README shows only the worst open bugs. These pages go first among those of the same harm.
 WORST = [
     'half-of-the-stores-stop-every-group.md',
@@ -82,7 +82,7 @@ def main() -> None:
     bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
     open_bugs = [bug for bug in bugs if bug['state'] in OPEN]
     open_bugs.sort(key=lambda bug: (HARMS.index(bug['harm']), bug['page'] not in WORST))
-    open_pages = {bug['page'] for bug in open_bugs if bug['state'] != UNSHOWN}
+    open_pages = {bug['page'] for bug in open_bugs if bug['state'] not in UNSHOWN}
     shown = pages_of_expected_failures()
     faults = [f'{page} is open, and no expected failure names it.' for page in sorted(open_pages - shown)]
     faults += [f'An expected failure names {page}, which is no open bug.' for page in sorted(shown - open_pages)]

@@ -31,6 +31,9 @@ Each ran beside other builds and tests on the same 32 cores, so the load says mo
 | 24 | A class runs only once in a JVM | 126 | 13:21 | 204 and more | A saved cluster was not ready in 90 s |
 | 24 | Half of the workers begin with the simulation | 125 | 8:59 | 186 and more | No commit of one crowd of `EveryRequestInACrowdTest` passed, as its gateway lost touch with the store |
 | 14 | Fewer workers | 50 | 5:53 | 154 | None |
+| 16 | Nothing, but the machine was fuller | 145 | Ended after ten minutes | | None. `CrowdsTest` found [a real bug](../../bugs/large-blind-http-commits-conflict.md) |
+| 12 | Nothing | 70 | 8:36 | 165 and more | None |
+| 11 | Only 22 cores | | 10:34 | 185 and more | None |
 
 ## Wrong guesses
 
