@@ -249,7 +249,7 @@ The build, and the code as a whole.
 
 | Page | The question | Status |
 |---|---|---|
-| [one-queue-of-tests](decisions/build/one-queue-of-tests.md) | How does CI go from twenty minutes to six, with no test dropped? | current |
+| [one-queue-of-tests](decisions/build/one-queue-of-tests.md) | How does CI go from twenty minutes to eight, with no test dropped? | current |
 | [tunables](decisions/build/tunables.md) | How do hundreds of constants become 60 tunables, and what did drawing them at random find? | current |
 | [tidying](decisions/build/tidying.md) | Why did the code grow, how much of it was dead, and why do the codecs stay written out? | partly replaced |
 | [a-quicker-build](decisions/build/a-quicker-build.md) | Why did the build take half an hour? | replaced |

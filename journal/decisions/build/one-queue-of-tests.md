@@ -35,6 +35,8 @@ Each ran beside other builds and tests on the same 32 cores, so the load says mo
 | 12 | Nothing | 70 | 8:36 | 165 and more | None |
 | 11 | Only 22 cores | | 10:34 | 185 and more | None |
 
+The last column counts only tests. Five of these runs also failed the linters, on one false warning. We missed that, as Maven's colour codes stood before the word FAILED and hid it from our search. Go by the exit status. On a clean clone of an otherwise idle machine, a run with 16 workers took 8:02.
+
 ## Wrong guesses
 
 - **More workers are quicker.** Real servers that starve each other hold elections and repeat their messages, so the same tests took a quarter more processor time. The default is now one worker for two cores.

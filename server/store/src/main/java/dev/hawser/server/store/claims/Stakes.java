@@ -44,8 +44,8 @@ public final class Stakes {
                             ? more
                             : new Guard.Between(
                                     more.key(),
-                                    Math.max(bounds.min(), more.min()),
-                                    Math.min(bounds.max(), more.max())));
+                                    /* min= */ Math.max(bounds.min(), more.min()),
+                                    /* max= */ Math.min(bounds.max(), more.max())));
         }
     }
 
