@@ -170,6 +170,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A fetch sees half of a commit after a change of leader](a-former-leader-tears-a-fetch.md) | none | wrong answer | fixed |
+| [A watcher that had been frozen was not told of eight commits](a-frozen-watcher-missed-commits.md) | none | wrong answer | not reproduced |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
 | [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
