@@ -1,8 +1,10 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.kernel.values.CollectionKey;
+
 /** Names the maps of a share in which Hawser keeps notes for itself. */
 public final class Notes {
-    public static final String OF_KEYS = "$keys";
+    public static final String OF_KEYS = CollectionKey.KEY_NOTES;
     public static final String OF_IMPORTS = "$imports";
 
     private Notes() {}

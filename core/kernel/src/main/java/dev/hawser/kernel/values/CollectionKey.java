@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * agree on keys without having met, and any key explains itself.
  */
 public final class CollectionKey {
+    /** The name of the map in which a share notes the order of its keys' components. */
+    public static final String KEY_NOTES = "$keys";
+
     /** Follows a list's prefix in the keys of its elements' values. The order has letters of its own. */
     private static final byte LIST_VALUES = 'v';
 

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.FeedCommit;
 import dev.hawser.HistoryQuery;
 import dev.hawser.NotRetainedException;
+import dev.hawser.SharedMap;
 import dev.hawser.client.feed.FeedReader;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
 import dev.hawser.client.feed.MomentSearch;
 import dev.hawser.client.feed.Rewind;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Rebuild;
@@ -206,16 +210,46 @@ class RecoveredHistoryTest extends FeedStory {
                 .isInstanceOf(NotRetainedException.class);
     }
 
+    record Slot(String block, int row) {}
+
+    /** The operator needs this history to mend the share, and its reader fetches the share's notes on keys. */
+    @Test
+    void aClosedShareWithTupleKeysShowsItsHistoryButNotItsEntries() {
+        SimulatedClient client = story.connect();
+        SharedMap<Slot, String> slots = client.share("share0").map("slots", Slot.class, String.class);
+        var slot = new Slot("A", 1);
+        story.await(client.hawser().runAsync(tx -> slots.put(tx, slot, "MSKU1")));
+        story.passMillis(3_000);
+        long end = client.hawser().snapshot().time();
+        client.process().kill();
+        recover(1);
+        story.passMillis(5_000);
+        Feeds feeds = waitingFeeds(story.cluster.newClient(0));
+
+        assertThat(HistorySearch.run(feeds, HistoryQuery.of("share0"), null, end, true)
+                        .flatMap(commit -> commit.changes().stream())
+                        .map(change -> change.key(Slot.class)))
+                .containsExactly(slot);
+        var entries = feeds.fetcher()
+                .fetch("share0", ToGateway.Fetch.ANY_GENERATION, 0, true, Selection.of(KeyRange.ORDINARY));
+        story.passMillis(60_000);
+        assertThatThrownBy(() -> story.await(entries)).hasStackTraceContaining("hawser recover reopen");
+    }
+
     private Feeds recoverFromTheFirst() {
         recover(1);
         return reopen();
     }
 
-    /** Returns feeds whose calls let the story go on while they wait. */
     private Feeds reopen() {
         story.await(story.cluster.newOperatorsTool().hawser().adminAsync("reopen", "{}"));
         story.passMillis(5_000);
-        Feeds real = withTrueClock(story.connect()).hawser().feeds();
+        return waitingFeeds(story.connect());
+    }
+
+    /** Returns feeds whose calls let the story go on while they wait. */
+    private Feeds waitingFeeds(SimulatedClient client) {
+        Feeds real = withTrueClock(client).hawser().feeds();
         return new Feeds(
                 real.loop(),
                 real.asker(),

@@ -1,8 +1,11 @@
 package dev.hawser.server.gateway.lookup;
 
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A lane's reads of shares that need not be open. */
 public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchange exchange) {
+    private static final KeyRange KEY_NOTES =
+            CollectionKey.of(CollectionKey.KEY_NOTES, CollectionKind.STRING_MAP).range();
+
     /** Whoever reads. */
     public interface Reader {
         /** Returns why it may not read the share, or null. */
@@ -49,7 +55,7 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
     private void read(ShareEntry share, ToGateway.Fetch fetch, Reader reader, Answer<ToProcess.Fetched> answer) {
         boolean isAny = fetch.generation() == ToGateway.Fetch.ANY_GENERATION;
         Problem problem = isAny || share.generation() == fetch.generation()
-                ? reader.problemWith(share)
+                ? problemWith(share, fetch.selection().range(), reader)
                 : ToHistory.Unreadable.DELETED;
         if (problem != null) {
             answer.fail(problem);
@@ -85,6 +91,17 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                                         : why);
                     }
                 }));
+    }
+
+    /** The history of a share that a recovery has closed can be read, and its reader needs the share's notes on keys. */
+    private static @Nullable Problem problemWith(ShareEntry share, KeyRange range, Reader reader) {
+        Problem problem = reader.problemWith(share);
+        boolean isClosedByRecovery = problem != null && problem.code() == Problem.Code.UNAVAILABLE && !share.isClosed();
+        return isClosedByRecovery
+                        && KEY_NOTES.contains(range.from())
+                        && range.to().compareTo(KEY_NOTES.to()) <= 0
+                ? null
+                : problem;
     }
 
     /** Answers with the entry of a moving share, as it will be after the move if its source no longer serves it. */
