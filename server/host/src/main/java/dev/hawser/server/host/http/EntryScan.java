@@ -95,11 +95,16 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
 
     /** An extract may have no entries, as it ends before one in doubt, or since collections of other kinds lie between the types of a map's keys. */
     CompletableFuture<Page> page(@Nullable KeyRange within, Moment wanted, History history) {
+        return page(within, wanted, history, limit);
+    }
+
+    /** An empty page goes on with full extracts. Any number of entries may be newer than the moment, and each extract reads the history. */
+    private CompletableFuture<Page> page(@Nullable KeyRange within, Moment wanted, History history, int fetchLimit) {
         KeyRange range = narrow(within);
         if (range == null) {
             return CompletableFuture.completedFuture(new Page(List.of(), null));
         }
-        Selection selection = new Selection(range, limit, backwards);
+        Selection selection = new Selection(range, fetchLimit, backwards);
         return source.fetch(selection, wanted).thenCompose(found -> {
             Moment moment = wanted.equals(Moment.NOW) ? new Moment(found.generation, found.extract.through()) : wanted;
             Extract extract = found.extract;
@@ -119,7 +124,7 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
                 KeyRange rest =
                         narrow(selection.after(isCut ? selection.through(entries.get(limit - 1).key) : undoing.range));
                 return entries.isEmpty()
-                        ? page(rest, moment, history)
+                        ? page(rest, moment, history, undoing.changes.isEmpty() ? fetchLimit : Integer.MAX_VALUE)
                         : CompletableFuture.completedFuture(new Page(
                                 entries, rest == null ? null : new Next(backwards ? rest.to() : rest.from(), moment)));
             });
