@@ -161,6 +161,12 @@ final class WriteOrder {
 
     /** Takes what the call is now known to write. It keeps its place in the lines that it was in. */
     void declare(Place place, WriteMarks marks) {
+        onRunCutShort(place, marks);
+        stopAwaitingRunOf(place);
+    }
+
+    /** Does the same for a run that has not come to all its writes. If it is the first, later calls wait for the next, as for a body. */
+    void onRunCutShort(Place place, WriteMarks marks) {
         WriteMarks former = place.marks;
         place.marks = marks;
         for (int slot = former.next(0); slot >= 0; slot = former.next(slot + 1)) {
@@ -177,7 +183,6 @@ final class WriteOrder {
             changed.forEach(this::advance);
             changed.clear();
         }
-        stopAwaitingRunOf(place);
     }
 
     void end(Place place) {
