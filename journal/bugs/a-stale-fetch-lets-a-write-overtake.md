@@ -10,8 +10,8 @@ Reports: a tester. Harm: wrong answer. State: open, without a test.
 
 **Cause.** A body waits briefly for its fetch. If the answer was that the entry had changed, the run ended before its write, and the call took no place in the entry's line. Only a run that was unwound to wait for its fetch took one. In the simulation no body waits, so it never met this.
 
-**Fix, not applied yet.** [This patch](../runs/0.6.0/waiting-fixes/a-stale-fetch-lets-a-write-overtake.patch) has it with its test, and nobody but its author has read it. A run that ends on a stale fetch takes a place at that entry too. That was not enough for a body that first reads another, busy entry: 53 of 144 bursts still ended wrongly, and none of 138 once later calls also waited for its next run. They do so for about 250 ms at most, as for any body.
+**Fix.** A run that ends on a stale fetch takes a place at that entry too. That was not enough for a body that first reads another, busy entry: 53 of 144 bursts still ended wrongly, and none of 138 once later calls also waited for its next run. They do so for about 250 ms at most, as for any body.
 
 **What is left.** TypeScript keeps the order for the same entry, but not if a body first reads another entry of a share that is not open: 92 of 100 bursts ended wrongly while that entry was busy. By the code, a first run that stops at an entry in doubt still lets later writes pass.
 
-**Test, in the patch.** `OverlappingRemoteWritesTest`.
+**Test.** `OverlappingRemoteWritesTest`.

@@ -66,9 +66,14 @@ public record LeftHistory(List<Part> parts, long wholeAfter, List<Integer> unsea
                 wholeAfter = Math.max(wholeAfter, start);
             }
         }
-        boolean mayLackMore = wholeAfter > 0
-                && folders.stream().anyMatch(folder -> !folder.history().isEmpty());
+        boolean mayLackMore = wholeAfter > 0 && folders.stream().anyMatch(LeftHistory::keepsHistory);
         return new LeftHistory(parts, wholeAfter, mayLackMore ? unsealedStores(folders, old) : List.of());
+    }
+
+    /** A store that has just been given its replicas may have no file yet. */
+    private static boolean keepsHistory(SealedFolder folder) {
+        return !folder.history().isEmpty()
+                || (!folder.logs().isEmpty() && folder.limits().maxBytes() > 0);
     }
 
     private static List<Integer> unsealedStores(List<SealedFolder> folders, Layout old) {

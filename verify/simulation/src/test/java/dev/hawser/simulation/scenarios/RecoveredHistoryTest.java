@@ -16,6 +16,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Rebuild;
@@ -307,6 +308,56 @@ class RecoveredHistoryTest extends FeedStory {
         LeftHistory left = rebuild.historyLeftBy(List.of(sealed.get(0).member()));
         assertThat(left.unsealed()).isEqualTo(lack ? List.of(3) : List.of());
         assertThat(left.isEmpty()).isEqualTo(!lack);
+    }
+
+    @Test
+    void amidTheMoveOfASoleReplicaTheOldServersFolderKeepsTheHistoryWhole() {
+        LeftHistory left = recoverAmidTheMoveOfASoleReplica(true);
+
+        assertThat(readAll(open(story.connect(), "billing"))).hasSize(30);
+        assertThat(left.isEmpty()).isTrue();
+    }
+
+    @Test
+    void andWithoutThatFolderItsServerIsNamed() {
+        LeftHistory left = recoverAmidTheMoveOfASoleReplica(false);
+
+        FeedReader feed = open(story.connect(), "billing");
+        assertThatThrownBy(() -> readAll(feed)).isInstanceOf(NotRetainedException.class);
+        assertThat(left.unsealed()).containsExactly(1);
+    }
+
+    /** The successor has the group by a checkpoint, and has yet to fetch any history. */
+    private LeftHistory recoverAmidTheMoveOfASoleReplica(boolean sealsOldServer) {
+        story = new Scenario(1, 1, 1);
+        SimulatedClient client = story.connect();
+        open(client, "billing");
+        write(client, 30, 100_000);
+        client.process().kill();
+        var operator = new Operator(story);
+        SimulatedServer successor = story.cluster.addServer(true, false);
+        successor.start();
+        story.passMillis(8_000);
+        Runnable fetch = holdUpFetching();
+        operator.order("remove", Order.forServer(1));
+        story.passMillis(2_000);
+        assertThat(story.leaderOf("share0")).isEqualTo(successor);
+        assertThat(operator.status().settled()).isFalse();
+        List<SimulatedServer> servers = List.copyOf(story.cluster.servers());
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.subList(sealsOldServer ? 0 : 1, servers.size()).forEach(recovery::seal);
+        if (!sealsOldServer) {
+            servers.get(0).swapDisk(new SimulatedDisk(new Dice(1)));
+        }
+        fetch.run();
+        Rebuild rebuild = Objects.requireNonNull(recovery.build());
+        assertThat(rebuild.losses().isEmpty()).isTrue();
+        List<Member> members = servers.stream().map(SimulatedServer::member).toList();
+        LeftHistory left = rebuild.historyLeftBy(members);
+        recovery.install(rebuild, servers);
+        story.cluster.awaitReady();
+        story.passMillis(10_000);
+        return left;
     }
 
     @Test
