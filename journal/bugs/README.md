@@ -207,7 +207,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
 | [A recovered cluster keeps an old version, and `history --until` hides its loss](a-recovered-cluster-keeps-an-old-version.md) | history-until-hides-a-loss-before-the-switch | wrong answer | fixed |
-| [A recovery says that nothing is lost though no sealed folder has the history](a-recovery-says-that-nothing-is-lost-without-any-history.md) | none | wrong answer | open, without a test |
+| [A recovery says that nothing is lost though no sealed folder has the history](a-recovery-says-that-nothing-is-lost-without-any-history.md) | none | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
@@ -529,7 +529,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | fixed |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |
 | [A transaction that waits in two long queues, and may only read in one, can starve](a-reader-in-two-long-queues.md) | none | broken promise | fixed |
-| [The history of a share with tuple keys could not be read after a lossy recovery](a-recovered-shares-history-waits-for-its-notes.md) | none | broken promise | open, without a test |
+| [The history of a share with tuple keys could not be read after a lossy recovery](a-recovered-shares-history-waits-for-its-notes.md) | none | broken promise | fixed |
 | [A recovery forgets a drain](a-recovery-forgets-a-drain.md) | none | broken promise | fixed |
 | [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | partly fixed |
 | [A feed request that is refused still creates its consumer](a-refused-feed-request-creates-its-consumer.md) | none | broken promise | fixed |
@@ -552,7 +552,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
-| [A small HTTP page read the history again and again](a-small-http-page-rereads-the-history.md) | none | broken promise | open, without a test |
+| [A small HTTP page read the history again and again](a-small-http-page-rereads-the-history.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
 | [An uneven split draws clients to the side that cannot commit](a-split-draws-clients-to-the-side-that-cannot-commit.md) | none | broken promise | open |
