@@ -20,11 +20,21 @@ public interface Replica {
     /** Returns the time of the loop before which a leader appends nothing, as it slows its log for a follower. It is usually past. */
     long restsUntilMicros();
 
-    /**
-     * Says whether a leader tells its followers of each commit at once, for the rest of its term. That costs a message to each, and pays
-     * while they feed gateways. Otherwise the next append tells them, or a notice after {@link ReplicationSettings#commitNoticeMicros}.
-     */
-    void announceCommits(boolean atOnce);
+    /** How soon followers know of a commit. All but the first cost a message to each, and pay while they serve gateways. */
+    enum Notices {
+        /** With the next append, or after {@link ReplicationSettings#commitNoticeMicros}. */
+        LATER,
+        /** One hop after the leader. */
+        AT_ONCE,
+        /**
+         * One hop before the leader, wherever its disk and one other are a majority, and otherwise {@link #AT_ONCE}. All servers must
+         * speak version 11.
+         */
+        AHEAD
+    }
+
+    /** Says how a leader tells its followers of commits, for the rest of its term. */
+    void announceCommits(Notices notices);
 
     /** Names the voters that should stand after the others. If the replicas disagree about that, an election may only take longer. */
     void rankLast(List<Integer> voters);

@@ -53,8 +53,8 @@ final class ReplicationTimer implements StateMachine {
             }
 
             @Override
-            public void announceCommits(boolean atOnce) {
-                replica.announceCommits(atOnce);
+            public void announceCommits(Notices notices) {
+                replica.announceCommits(notices);
             }
 
             @Override

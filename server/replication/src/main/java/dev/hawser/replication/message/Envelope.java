@@ -43,7 +43,8 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
         STOPPED,
         STOP_NOTED,
         RESUME,
-        RESUMED
+        RESUMED,
+        SYNCED
     }
 
     public boolean rejoining() {
@@ -63,6 +64,8 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
             return Entry.writeAllButTail(append.entries(), out.writeVarint(append.commitIndex()));
         } else if (message instanceof Message.Ack ack) {
             out.writeEnum(Kind.ACK).writeVarint(ack.sequence()).writeVarint(ack.index());
+        } else if (message instanceof Message.Synced word) {
+            out.writeEnum(Kind.SYNCED).writeLong(word.incarnation()).writeVarint(word.index());
         } else if (message instanceof Message.Mismatch mismatch) {
             out.writeEnum(Kind.MISMATCH).writeVarint(mismatch.sequence());
             out.writeVarint(mismatch.previousIndex()).writeVarint(mismatch.lastIndex());
@@ -148,6 +151,7 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
             case APPEND -> readAppend(in, term);
             case ACK -> new Message.Ack(in.readVarint(), Position.readIndex(in));
             case MISMATCH -> new Message.Mismatch(in.readVarint(), Position.readIndex(in), Position.readIndex(in));
+            case SYNCED -> new Message.Synced(in.readLong(), Position.readIndex(in));
             case BEAT -> readBeat(in);
             case ALIVE -> new Message.Alive();
             case VOTE_REQUEST ->

@@ -36,6 +36,12 @@ public sealed interface Message {
         }
     }
 
+    /**
+     * A leader's word that its log is durable up to the index, and that it would commit so far on an acknowledgement from this one
+     * incarnation. It is sent from version 11 of the cluster.
+     */
+    record Synced(long incarnation, long index) implements Message {}
+
     /** Says that a replica lives and what its term is, without waiting for the disk. The library never sees it. */
     record Alive() implements Message {}
 

@@ -246,8 +246,16 @@ final class Context {
 
     /** Sends a message that vouches for what has been written. The log's loop sends it, which saves a handoff. */
     void sendWhenSynced(int to, Message message) {
+        sendWhenSynced(to, message, () -> {});
+    }
+
+    /** Does the same, and then runs the task on the log's loop. */
+    void sendWhenSynced(int to, Message message, Runnable then) {
         Consumer<Message> sender = sender(to);
-        log.sendWhenSynced(() -> sender.accept(message));
+        log.sendWhenSynced(() -> {
+            sender.accept(message);
+            then.run();
+        });
     }
 
     /** Returns a way to send from any loop, as the replica is now. */

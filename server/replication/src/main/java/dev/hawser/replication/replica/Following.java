@@ -18,7 +18,7 @@ final class Following {
     private final Context context;
     private final Raft raft;
     private final Election election;
-
+    private final OwnCount count;
     private final CheckpointReceiver receiver;
     private final LogPlayer player;
     private final Checkpointer checkpointer;
@@ -40,7 +40,7 @@ final class Following {
         this.context = context;
         this.raft = raft;
         this.election = election;
-
+        count = new OwnCount(context, raft);
         this.receiver = receiver;
         this.player = player;
         this.checkpointer = checkpointer;
@@ -52,6 +52,10 @@ final class Following {
 
     long leadersCommitIndex() {
         return leadersCommitIndex;
+    }
+
+    OwnCount count() {
+        return count;
     }
 
     void receive(int leader, Envelope envelope) {
@@ -117,7 +121,7 @@ final class Following {
         }
         // A request without a sequence is one for which the library awaits no answer.
         if (!(sent instanceof Message.Beat beat) || (beat.wantsAnswer() && beat.sequence() != 0)) {
-            context.sendWhenSynced(leader, ack);
+            context.sendWhenSynced(leader, ack, () -> count.onAcknowledged(term, ack.index()));
         }
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.replication.harness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.replication.Replica.Notices;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.replication.ReplicationSettings;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Storm {
     private static final int FAULTS = 40;
     private static final int KINDS = 18;
+    private static final List<Notices> NOTICES = List.of(Notices.AHEAD, Notices.LATER, Notices.AHEAD, Notices.AT_ONCE);
 
     private final List<Integer> kinds =
             new ArrayList<>(IntStream.range(0, KINDS).boxed().toList());
@@ -128,7 +130,7 @@ public final class Storm {
     private void work(Node node, int group) {
         node.loop().execute(() -> {
             if (node.ledger(group).isLeading() && node.ledger(group).inFlight() < 4) {
-                node.replica(group).announceCommits(cluster.history(group).size() % 64 >= 32);
+                node.replica(group).announceCommits(NOTICES.get(cluster.history(group).size() / 16 % NOTICES.size()));
                 node.propose(group, random.nextInt(20) == 0 ? random.nextInt(5_000) : 8 + random.nextInt(100));
             }
             List<Integer> wanted = wantedVoters.get(group);

@@ -6,6 +6,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.checkpoint.CheckpointFolder;
 import dev.hawser.replication.checkpoint.CheckpointHeader;
+import dev.hawser.replication.Replica.Notices;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.FakeLoop;
 import dev.hawser.replication.harness.MemoryDisk;
@@ -182,7 +183,7 @@ class RaftTest {
     @Test
     void anAnnouncedCommitReachesEvenAFollowerWhoseDiskHasNotAnswered() {
         var cluster = Cluster.of(3);
-        cluster.node(1).replica().announceCommits(true);
+        cluster.node(1).replica().announceCommits(Notices.AT_ONCE);
         cluster.node(3).walLoop().pauseFor(Micros.ofMillis(80));
         List<Network.Packet> packets = cluster.network().watch();
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.replication.message.Envelope;
+import dev.hawser.replication.message.Message.Synced;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
@@ -206,8 +208,10 @@ class FollowersFeedTest {
     }
 
     @Test
-    void aFollowerFeedsNothingThatIsNotCommitted() {
+    void aFollowerFeedsNothingThatIsNotKnownToBeCommitted() {
         crowd();
+        story.cluster.meshes().tap((from, to, parcel) -> !isWord(to, parcel));
+        story.passMillis(10);
         story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
         story.passMillis(200);
 
@@ -387,6 +391,10 @@ class FollowersFeedTest {
 
     private Stream<Sending> feeds() {
         return sent.stream().filter(sending -> sending.message() instanceof ToHub.Feed feed && feed.group() == 1);
+    }
+
+    private static boolean isWord(Mailbox to, byte[] parcel) {
+        return to.kind() == Mailbox.Kind.RAFT && Envelope.decode(parcel).message() instanceof Synced;
     }
 
     private static long indexOf(Sending feed) {

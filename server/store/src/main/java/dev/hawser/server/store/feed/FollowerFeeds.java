@@ -1,5 +1,6 @@
 package dev.hawser.server.store.feed;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
@@ -21,6 +22,7 @@ public final class FollowerFeeds {
     private final GroupState state;
     private final Feeds feeds;
     private final Deque<ToGroup.PassOn> held = new ArrayDeque<>();
+    private final Deque<ToGroup.PassAhead> heldAhead = new ArrayDeque<>();
     private long heldBytes;
 
     public FollowerFeeds(GroupContext context, GroupState state, FeedTail tail, BooleanSupplier mayFeed) {
@@ -33,7 +35,8 @@ public final class FollowerFeeds {
     public static boolean takes(ToGroup message) {
         return message instanceof ToGroup.Follow
                 || message instanceof ToGroup.FedBy
-                || message instanceof ToGroup.PassOn;
+                || message instanceof ToGroup.PassOn
+                || message instanceof ToGroup.PassAhead;
     }
 
     public void handle(int server, ToGroup message) {
@@ -42,12 +45,19 @@ public final class FollowerFeeds {
         } else if (message instanceof ToGroup.FedBy fedBy
                 && fedBy.source() != context.courier().self()) {
             feeds.stopFeeding(server);
-        } else if (message instanceof ToGroup.PassOn passOn
-                && heldBytes < context.sizeOf(Size.VOTES_AT_FOLLOWER_BYTES)) {
+        } else if (message instanceof ToGroup.PassOn passOn && tryHold(passOn.votes())) {
             held.add(passOn);
-            heldBytes += OVERHEAD_BYTES + passOn.votes().length();
+            passOn();
+        } else if (message instanceof ToGroup.PassAhead ahead && tryHold(ahead.votes())) {
+            heldAhead.add(ahead);
             passOn();
         }
+    }
+
+    private boolean tryHold(Slice votes) {
+        boolean hasRoom = heldBytes < context.sizeOf(Size.VOTES_AT_FOLLOWER_BYTES);
+        heldBytes += hasRoom ? OVERHEAD_BYTES + votes.length() : 0;
+        return hasRoom;
     }
 
     public void onApplied() {
@@ -62,15 +72,35 @@ public final class FollowerFeeds {
     /** Forgets the hubs that have fallen silent, and tells whether any is left. */
     public boolean dropLapsedAndIsInUse() {
         feeds.dropLapsed();
-        return !feeds.isIdle();
+        return !feeds.isIdle() || !heldAhead.isEmpty();
     }
 
     private void passOn() {
+        while (!heldAhead.isEmpty() && isSettled(heldAhead.element())) {
+            ToGroup.PassAhead ahead = heldAhead.remove();
+            heldBytes -= OVERHEAD_BYTES + ahead.votes().length();
+            if (holds(ahead)) {
+                send(new ToGroup.PassOn(state.index(), ahead.gateway(), ahead.lane(), ahead.votes()));
+            }
+        }
         while (!held.isEmpty() && held.element().index() <= state.index()) {
             ToGroup.PassOn passOn = held.remove();
             heldBytes -= OVERHEAD_BYTES + passOn.votes().length();
-            feeds.onAwaitedAt(passOn.gateway());
-            passOn.sendBy(context.courier());
+            send(passOn);
         }
+    }
+
+    /** Tells whether its batch has been applied, or never will be. */
+    private boolean isSettled(ToGroup.PassAhead ahead) {
+        return state.term() > ahead.term() || (state.term() == ahead.term() && state.batchNumber() >= ahead.batch());
+    }
+
+    private boolean holds(ToGroup.PassAhead ahead) {
+        return state.eras().at(state.index()) == ahead.era() && state.storeSetVersion() <= ahead.storeSet();
+    }
+
+    private void send(ToGroup.PassOn passOn) {
+        feeds.onAwaitedAt(passOn.gateway());
+        passOn.sendBy(context.courier());
     }
 }

@@ -100,8 +100,9 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     @Override
-    public void onCommitted(Mailbox lane, Slice commits) {
-        voteRoutes.send(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits));
+    public Runnable onForeseen(Mailbox lane, Slice commits) {
+        VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits));
+        return () -> voteRoutes.send(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits), ahead);
     }
 
     @Override
@@ -172,12 +173,9 @@ final class AttemptScheduler implements Bundles.Host {
         turnBack(lane, id, Denial.Reason.MOVED);
     }
 
-    /**
-     * Returns the lowest version of the set of stores whose time rounds hold in this group. The directory stands in for the log in a group
-     * that was added after the last change of the set.
-     */
+    /** See {@link VoteRoutes#oldestStoreSet}. */
     int oldestStoreSet() {
-        return Math.max(state.storeSetVersion(), context.roster().storeSet().oldest());
+        return voteRoutes.oldestStoreSet();
     }
 
     private ToLane.Voted voted(AttemptId id, Vote vote) {
@@ -407,7 +405,7 @@ final class AttemptScheduler implements Bundles.Host {
             if (request.isRepeat) {
                 context.courier().send(lane, voted);
             } else {
-                voteRoutes.send(lane, voted);
+                voteRoutes.send(lane, voted, request.ahead);
             }
         }
         if (vote instanceof Vote.No no) {
@@ -461,6 +459,8 @@ final class AttemptScheduler implements Bundles.Host {
 
         Admitted.@Nullable Entry admitted;
 
+        VoteRoutes.@Nullable Ahead ahead;
+
         Request(Mailbox lane, ToGroup.Validate message, int turnRequest, long arrivedAtMicros) {
             this.turnRequest = turnRequest;
             lanes = List.of(lane);
@@ -477,6 +477,14 @@ final class AttemptScheduler implements Bundles.Host {
         @Override
         public void onApplied(@Nullable Vote vote) {
             onDecided(this, vote);
+        }
+
+        /** A no waits for the leader, which may have to queue the loser for a turn before its rerun comes. */
+        @Override
+        public void onForeseen(Vote vote) {
+            if (vote instanceof Vote.Committed && !hasPartners()) {
+                ahead = voteRoutes.sendAhead(lanes.get(0), voted(id, vote));
+            }
         }
 
         @Override

@@ -42,8 +42,8 @@ final class Bundles {
         /** Takes an attempt that needs a closer look. One that is plain and yet did not pass has most likely read something stale. */
         void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale);
 
-        /** Hears of commits that have been applied, as {@code ToLane.Commits} has them. */
-        void onCommitted(Mailbox lane, Slice commits);
+        /** Hears of commits in the batch that is being cut, as {@code ToLane.Commits} has them. The result runs when that has been applied. */
+        Runnable onForeseen(Mailbox lane, Slice commits);
     }
 
     private final GroupContext context;
@@ -183,8 +183,9 @@ final class Bundles {
 
         private void answerAfter(Batcher.Cut cut, Slice answer, int traced) {
             long cutAtMicros = cut.startMicros();
+            Runnable onCommitted = host.onForeseen(lane, answer);
             cut.whenApplied(unused -> {
-                host.onCommitted(lane, answer);
+                onCommitted.run();
                 for (int i = 0; i < traced; i++) {
                     context.trace().time(Trace.Stage.LEADER_BATCH, cutAtMicros - arrivedAtMicros);
                     context.trace().time(Trace.Stage.LEADER_LOG, context.nowMicros() - cutAtMicros);

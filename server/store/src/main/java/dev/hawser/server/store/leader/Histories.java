@@ -47,15 +47,27 @@ final class Histories {
         return new Command.BeginEra(ownEra);
     }
 
-    /** Tells whether the message may be acted on. A hub's question for a round has only the hub's own bookmark, but an attempt may have
-     * a forged one. */
-    boolean admit(int server, ToGroup.Given given) {
+    /** Runs the action now, or once this leader has caught up with the message, or never. */
+    void admit(int server, ToGroup.Given given, Runnable action) {
+        if (!needsNoAppliedState(given.message()) && given.bookmarks().stream().anyMatch(this::isAhead)) {
+            afterBatch(() -> {
+                if (admits(server, given)) {
+                    action.run();
+                }
+            });
+        } else if (admits(server, given)) {
+            action.run();
+        }
+    }
+
+    /** A hub's question for a round has only the hub's own bookmark, but an attempt may have a forged one. */
+    private boolean admits(int server, ToGroup.Given given) {
         for (Bookmark bookmark : given.bookmarks()) {
             if (bookmark.group() == Directory.GROUP) {
                 if (!context.roster().agreesWith(bookmark)) {
                     return false;
                 }
-            } else if (state.lacks(bookmark) && !isOnlyAhead(bookmark, given.message())) {
+            } else if (state.lacks(bookmark) && !(isAhead(bookmark) && needsNoAppliedState(given.message()))) {
                 if (given.message() instanceof ToGroup.AskLatest) {
                     stopIfLost(bookmark, "gateway " + server);
                 } else if (given.message() instanceof ToGroup.Validate validate
@@ -68,15 +80,16 @@ final class Histories {
         return true;
     }
 
-    /**
-     * A follower can feed a batch before this leader has applied it. The leader has still decided all of its own era, and these messages
-     * are answered only after a later batch, or with a no that is final.
-     */
-    private boolean isOnlyAhead(Bookmark bookmark, Message message) {
-        return bookmark.era() == ownEra
-                && (message instanceof ToGroup.Bundle
-                        || message instanceof ToGroup.AboutAttempt
-                        || message instanceof ToGroup.AskLatest);
+    /** A follower feeds a batch before this leader has applied it. The leader has still decided all of its own era. */
+    private boolean isAhead(Bookmark bookmark) {
+        return bookmark.era() == ownEra && state.lacks(bookmark);
+    }
+
+    /** These are answered only after a later batch, or with a no that is final. */
+    private static boolean needsNoAppliedState(Message message) {
+        return message instanceof ToGroup.Bundle
+                || message instanceof ToGroup.AboutAttempt
+                || message instanceof ToGroup.AskLatest;
     }
 
     /** The other groups may have prepared their parts, and would hold their views back until they gave up on this one. */
@@ -91,6 +104,14 @@ final class Histories {
     }
 
     void judge(int server, ToGroup.Judge judge) {
+        if (isAhead(judge.fed()) || isAhead(judge.asked())) {
+            afterBatch(() -> judgeNow(server, judge));
+        } else {
+            judgeNow(server, judge);
+        }
+    }
+
+    private void judgeNow(int server, ToGroup.Judge judge) {
         if (state.lacks(judge.fed())) {
             stopIfLost(judge.fed(), "gateway " + server);
         } else if (state.lacks(judge.asked())) {
@@ -117,12 +138,17 @@ final class Histories {
     }
 
     private void stopIfLost(Bookmark bookmark, String witness) {
+        afterBatch(() -> {
+            if (state.lacks(bookmark)) {
+                replica.stopFork(witness);
+            }
+        });
+    }
+
+    /** The task is posted, as it may propose. If the queue for the log is full it is dropped, and its sender asks again. */
+    private void afterBatch(Runnable task) {
         if (!batcher.isFull()) {
-            batcher.log(null, Haste.LINGER, unused -> {
-                if (state.lacks(bookmark)) {
-                    replica.stopFork(witness);
-                }
-            });
+            batcher.log(null, Haste.LINGER, unused -> context.loop().execute(task));
         }
     }
 }

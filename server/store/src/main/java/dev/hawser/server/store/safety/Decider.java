@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * batch while earlier ones are still being replicated.
  *
  * <p><b>Why that is safe.</b> It starts from a state that has all of the earlier terms. Each batch names its predecessor, and is applied
- * only straight after that, and so on exactly the state on which it was decided. A batch's votes come out only when it has been applied.
- * If the term ends first, nobody has heard of them.
+ * only straight after that, and so on exactly the state on which it was decided. A batch's votes reach a lane only from a replica that has applied it.
+ * If it is lost, nobody has heard of them.
  *
  * <p>The first vote on an attempt is recorded, and every later copy gets that vote again, or the decision once there is one. Only the
  * no to a stale read needs no record, since it cannot turn into a yes.
@@ -111,6 +111,11 @@ public final class Decider {
         votes.effectByDeny.forEach(
                 (command, effect) -> votes.byCommand.set(command, result.votes().get(effect)));
         return votes.byCommand;
+    }
+
+    /** Returns the place in the term of the latest batch that has been begun. */
+    public long latestBatch() {
+        return batchCount;
     }
 
     /** Tells whether a key with this hash may have been written by a batch that is not yet applied. */
@@ -199,9 +204,12 @@ public final class Decider {
             return alone.isPlain(0) && isClear(alone, 0);
         }
 
-        public void decide(Command command) {
+        /** Returns the vote on an attempt, which holds only if the batch is applied. */
+        public @Nullable Vote decide(Command command) {
+            Vote vote = null;
             if (command instanceof Command.Validate validate) {
-                votes.byCommand.add(validate(validate));
+                vote = validate(validate);
+                votes.byCommand.add(vote);
             } else {
                 if (command instanceof Command.Deny) {
                     votes.effectByDeny.put(votes.byCommand.size(), votes.effectCount);
@@ -211,6 +219,7 @@ public final class Decider {
                 foresee(command);
             }
             endCommand();
+            return vote;
         }
 
         private void endCommand() {

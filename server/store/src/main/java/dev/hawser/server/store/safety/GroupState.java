@@ -168,6 +168,16 @@ public final class GroupState extends GroupView {
         return bornAfter;
     }
 
+    /** Returns the term of the last batch. */
+    public int term() {
+        return term;
+    }
+
+    /** Returns the place of the last batch in its term. */
+    public long batchNumber() {
+        return batchNumber;
+    }
+
     public Eras eras() {
         return eras;
     }

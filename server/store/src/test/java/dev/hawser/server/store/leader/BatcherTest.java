@@ -180,7 +180,9 @@ class BatcherTest {
         }
 
         @Override
-        public void onCommitted(Mailbox lane, Slice commits) {}
+        public Runnable onForeseen(Mailbox lane, Slice commits) {
+ return () -> {};
+}
     }
 
     private void log(int count, Haste haste) {

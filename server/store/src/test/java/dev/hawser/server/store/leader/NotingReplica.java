@@ -27,7 +27,7 @@ final class NotingReplica implements Replica {
     }
 
     @Override
-    public void announceCommits(boolean atOnce) {}
+    public void announceCommits(Notices notices) {}
 
     @Override
     public void rankLast(List<Integer> voters) {}
