@@ -16,7 +16,8 @@ final class OwnCount {
     private final Context context;
     private final Raft raft;
 
-    // Each has a leader's term, and an index of that leader's log. Both loops write one and then read the other, so one of them sees both.
+    // Each has a leader's term, and an index of that leader's log. Both loops write one and then read the other, so one
+    // of them sees both.
     private volatile Position onLeadersDisk = Position.START;
     private volatile Position onOwnDisk = Position.START;
 

@@ -130,7 +130,8 @@ public final class Storm {
     private void work(Node node, int group) {
         node.loop().execute(() -> {
             if (node.ledger(group).isLeading() && node.ledger(group).inFlight() < 4) {
-                node.replica(group).announceCommits(NOTICES.get(cluster.history(group).size() / 16 % NOTICES.size()));
+                node.replica(group)
+                        .announceCommits(NOTICES.get(cluster.history(group).size() / 16 % NOTICES.size()));
                 node.propose(group, random.nextInt(20) == 0 ? random.nextInt(5_000) : 8 + random.nextInt(100));
             }
             List<Integer> wanted = wantedVoters.get(group);

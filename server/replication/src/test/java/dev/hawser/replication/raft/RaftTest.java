@@ -3,10 +3,10 @@ package dev.hawser.replication.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.Replica.Notices;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.checkpoint.CheckpointFolder;
 import dev.hawser.replication.checkpoint.CheckpointHeader;
-import dev.hawser.replication.Replica.Notices;
 import dev.hawser.replication.harness.Cluster;
 import dev.hawser.replication.harness.FakeLoop;
 import dev.hawser.replication.harness.MemoryDisk;

@@ -101,7 +101,8 @@ final class AttemptScheduler implements Bundles.Host {
 
     @Override
     public Runnable onForeseen(Mailbox lane, Slice commits) {
-        VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits));
+        VoteRoutes.Ahead ahead =
+                voteRoutes.sendAhead(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits));
         return () -> voteRoutes.send(lane, new ToLane.Commits(context.group(), oldestStoreSet(), commits), ahead);
     }
 

@@ -87,7 +87,9 @@ final class VoteRoutes {
     @Nullable
     Ahead sendAhead(Mailbox lane, ToLane voted) {
         Route route = byGateway.isEmpty() ? null : byGateway.get(lane.server());
-        return route != null && sendAhead(route.follower, lane, voted) ? new Ahead(lane, route, oldestStoreSet()) : null;
+        return route != null && sendAhead(route.follower, lane, voted)
+                ? new Ahead(lane, route, oldestStoreSet())
+                : null;
     }
 
     /**
@@ -147,8 +149,10 @@ final class VoteRoutes {
         gathered.forEach((lane, votes) -> {
             Route route = Objects.requireNonNull(byGateway.get(lane.server()));
             Slice bytes = votes.toSlice();
-            route.underWay.add(new UnderWay(state.index(), lane, out -> out.writeRaw(bytes.array(), bytes.offset(), bytes.length())));
-            context.sendToReplica(route.follower, new ToGroup.PassOn(state.index(), lane.server(), lane.number(), bytes));
+            route.underWay.add(new UnderWay(
+                    state.index(), lane, out -> out.writeRaw(bytes.array(), bytes.offset(), bytes.length())));
+            context.sendToReplica(
+                    route.follower, new ToGroup.PassOn(state.index(), lane.server(), lane.number(), bytes));
         });
         gathered.clear();
     }

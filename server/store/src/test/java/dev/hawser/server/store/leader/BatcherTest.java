@@ -181,8 +181,8 @@ class BatcherTest {
 
         @Override
         public Runnable onForeseen(Mailbox lane, Slice commits) {
- return () -> {};
-}
+            return () -> {};
+        }
     }
 
     private void log(int count, Haste haste) {
