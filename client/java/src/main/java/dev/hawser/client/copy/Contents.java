@@ -25,7 +25,7 @@ public final class Contents {
 
     Contents(Tail tail) {
         form = tail;
-        count = tail.count();
+        count = tail.publish();
     }
 
     public byte @Nullable [] get(Key key) {
@@ -37,7 +37,7 @@ public final class Contents {
     public boolean isSameIn(Contents other, Key key) {
         boolean untouched = form instanceof Tail tail
                 && tail.equals(other.form)
-                && !tail.mayHaveChanged(key, Math.min(count, other.count), Math.max(count, other.count));
+                && !tail.mayHaveChanged(key.hashCode(), Math.min(count, other.count), Math.max(count, other.count));
         return untouched || Arrays.equals(get(key), other.get(key));
     }
 
@@ -47,13 +47,28 @@ public final class Contents {
             PageCursor older = tail.base().scan(range);
             for (int i = 0; i < FEW_KEYS && older.next(); i++) {
                 Key key = older.key();
-                if (!tail.mayHaveChanged(key, 0, count) || tail.get(key, count) != null) {
+                if (!tail.mayHaveChanged(key.hashCode(), 0, count) || tail.get(key, count) != null) {
                     return key;
                 }
             }
         }
         return pages().firstIn(range);
     }
+
+    /** Returns evidence that a key, which is here, is still in the next few versions, or null if it cannot give any. */
+    public @Nullable Sighting sight(Key key) {
+        return form instanceof Tail tail ? new Sighting(tail.token, key.hashCode(), count) : null;
+    }
+
+    /** Returns true only if the key that was sighted is here too. That costs a fraction of a look-up. */
+    public boolean stillHas(Sighting sighting) {
+        return form instanceof Tail tail
+                && tail.token.equals(sighting.tail)
+                && !tail.mayHaveChanged(sighting.hash, Math.min(count, sighting.count), Math.max(count, sighting.count));
+    }
+
+    /** Says that some version had a key. It keeps no objects alive. */
+    public record Sighting(Object tail, int hash, int count) {}
 
     /** Returns the objects in order. The first call folds the tail, which is kept short from then on. */
     public Pages pages() {

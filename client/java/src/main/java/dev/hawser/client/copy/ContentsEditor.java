@@ -23,6 +23,9 @@ public final class ContentsEditor {
     /** The tail is at most this fraction of the pages, unless the share is small. */
     private static final int PAGE_BYTES_PER_TAIL_BYTE = 4;
 
+    /** A share with so many changes in each version gets twice that. A fold then costs a third less for each change. */
+    private static final int BUSY_CHANGES_PER_VERSION = 2;
+
     /**
      * A small share that is busy has the same objects changed again and again, and each fold rewrites all its pages. So its
      * tail may be twice as long as those, up to this size.
@@ -41,6 +44,11 @@ public final class ContentsEditor {
     /** How much of the longest tail may be used. */
     private double reach;
 
+    /** How many more changes than a busy share would have there have been, since the last tail was folded. */
+    private long surplusChanges;
+
+    private boolean isBusy = true;
+
     /**
      * Starts on some pages. The first fold comes early by a part that depends on the seed, or else all the copies that
      * were opened before a load set in would keep folding at the same moments.
@@ -53,33 +61,20 @@ public final class ContentsEditor {
 
     /** Applies the encoded changes of a log entry, and tells whether any was to a reserved key. */
     public boolean apply(Slice changes) {
-        // One that was kept would have left the processor's cache since the share's last frame.
-        var change = new ChangeCursor();
+        return apply(new ChangeCursor(), changes.array(), changes.offset(), changes.offset() + changes.length());
+    }
+
+    /** Does the same for a part of an array, with the help of a cursor. */
+    public boolean apply(ChangeCursor change, byte[] changes, int from, int to) {
         boolean reserved = false;
-        int end = changes.offset() + changes.length();
-        for (int next = changes.offset(); next < end; next = change.end()) {
-            reserved |= change.moveTo(changes.array(), next, end).hasReservedKey();
+        for (int next = from; next < to; next = change.end()) {
+            reserved |= change.moveTo(changes, next, to).hasReservedKey();
+            surplusChanges++;
             if (tail == null || !tail.append(change)) {
                 applyWithoutRoom(change);
             }
         }
         return reserved;
-    }
-
-    /**
-     * Does the same for a log entry that another follows before the next version is made. A frame can have hundreds of entries that write
-     * the same fields of one hot object, and only the last of those need be applied.
-     */
-    public boolean applyBefore(Slice changes, Slice next) {
-        int end = changes.offset() + changes.length();
-        var earlier = new ChangeCursor();
-        var later = new ChangeCursor();
-        boolean isSuperseded = changes.length() > 0
-                && next.length() > 0
-                && earlier.moveTo(changes.array(), changes.offset(), end).end() == end
-                && later.moveTo(next.array(), next.offset(), next.offset() + next.length())
-                        .supersedes(earlier);
-        return !isSuperseded && apply(changes);
     }
 
     /** Applies many encoded changes straight to the pages, as suits those of a copy. */
@@ -101,6 +96,7 @@ public final class ContentsEditor {
     }
 
     public Contents freeze() {
+        surplusChanges -= BUSY_CHANGES_PER_VERSION;
         if (tail != null && tail.scanned && tail.capacityBytes() > SHORT_TAIL_BYTES) {
             fold();
         }
@@ -126,6 +122,7 @@ public final class ContentsEditor {
         if (tail == null || pages == null) {
             return false;
         }
+        judgeLoad();
         int capacityBytes = Math.min(tail.capacityBytes() * GROWTH, longestTailBytes());
         Tail rest = tail.restAfter(ended.count(), pages, capacityBytes);
         if (rest == null) {
@@ -165,9 +162,15 @@ public final class ContentsEditor {
             tail = full.grown(grownBytes(full));
         } else {
             fold();
+            judgeLoad();
             nextTailBytes = full.capacityBytes() * GROWTH;
             reach = 1;
         }
+    }
+
+    private void judgeLoad() {
+        isBusy = surplusChanges >= 0;
+        surplusChanges = 0;
     }
 
     private boolean canGrow(Tail current) {
@@ -180,6 +183,7 @@ public final class ContentsEditor {
 
     private int longestTailBytes() {
         long ifSmall = Math.max(SHORT_TAIL_BYTES, Math.min(SMALL_SHARE_TAIL_BYTES, 2 * base.bytes()));
-        return (int) Math.max(ifSmall, Math.min(Tail.MAX_BYTES, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE));
+        long ifQuiet = Math.min(Tail.MAX_BYTES / 2, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE);
+        return (int) Math.max(ifSmall, isBusy ? 2 * ifQuiet : ifQuiet);
     }
 }

@@ -16,14 +16,17 @@ final class Fold {
 
     private static final int CACHE_LINE_BYTES = 64;
     private static final int PAGES_PER_PAUSE = 16;
+    private static final int CHANGES_TOUCHED_AT_ONCE = 32;
 
     private final SortedChanges changes;
     private final SeenOffsets offsets;
     private final TreeEditor<byte[]> byBound;
     private final PageWriter writer = new PageWriter();
     private final Workpiece object = new Workpiece();
+    private final ChangeCursor earlier = new ChangeCursor();
     private PageWalk walk;
     private int next;
+    private int touched;
     private int size;
     private long bytes;
 
@@ -69,6 +72,10 @@ final class Fold {
         loaded = any;
         int copied = 0;
         while (next < changes.count() && walk.endsAbove(changes, next)) {
+            if (touched < next + CHANGES_TOUCHED_AT_ONCE / 4) {
+                loaded = changes.touch(touched, touched + CHANGES_TOUCHED_AT_ONCE);
+                touched += CHANGES_TOUCHED_AT_ONCE;
+            }
             copied = mergeKey(page, copied);
         }
         writer.copy(page, copied, Page.count(page));
@@ -85,20 +92,37 @@ final class Fold {
         int hash = KeyHash.of(key, from, to);
         int found = Page.find(page, copied, hash, key, from, to);
         int index = found >= 0 ? found : Page.countBelow(page, key, from, to);
-        writer.copy(page, copied, index);
-        if (found >= 0) {
-            object.set(page, Page.objectStart(page, index), Page.end(page, index));
-        } else {
-            object.setAbsent();
+        boolean isAsInPage = true;
+        while (changes.repeatsKey(++next)) {
+            if (!changes.get(next).supersedesOnSameKey(changes.moveTo(earlier, next - 1))) {
+                if (isAsInPage) {
+                    startObject(page, found);
+                    isAsInPage = false;
+                }
+                object.apply(earlier);
+            }
+        }
+        if (isAsInPage && found >= 0 && change.isPatch()) {
+            writer.copyAndPatch(page, copied, index, change);
+            return index + 1;
+        }
+        if (isAsInPage) {
+            startObject(page, found);
         }
         object.apply(change);
-        while (changes.repeatsKey(++next)) {
-            object.apply(changes.get(next));
-        }
+        writer.copy(page, copied, index);
         if (object.isPresent()) {
             writer.add(hash, key, from, to, object);
         }
         return found >= 0 ? index + 1 : index;
+    }
+
+    private void startObject(byte[] page, int found) {
+        if (found >= 0) {
+            object.set(page, Page.objectStart(page, found), Page.end(page, found));
+        } else {
+            object.setAbsent();
+        }
     }
 
     private void putPages(Key bound, List<byte[]> pages) {

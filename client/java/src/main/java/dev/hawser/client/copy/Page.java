@@ -1,5 +1,6 @@
 package dev.hawser.client.copy;
 
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.keys.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -59,8 +60,7 @@ final class Page {
 
     /** Compares an entry's key with the one in a part of an array. */
     static int compare(byte[] page, int index, byte[] key, int from, int to) {
-        return Arrays.compareUnsigned(
-                page, start(page, index) + KEY_LENGTH_BYTES, objectStart(page, index), key, from, to);
+        return Bytes.compare(page, start(page, index) + KEY_LENGTH_BYTES, objectStart(page, index), key, from, to);
     }
 
     /** Tells whether two entries have both the same key and the same object. */

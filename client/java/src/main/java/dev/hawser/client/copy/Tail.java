@@ -1,5 +1,6 @@
 package dev.hawser.client.copy;
 
+import java.util.Arrays;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -24,26 +25,29 @@ import org.jspecify.annotations.Nullable;
  * readers go through the notes of the last, unfinished batch one by one. Keys are compared only by readers.
  */
 final class Tail {
-    static final int MAX_BYTES = 1 << 19;
+    static final int MAX_BYTES = 1 << 20;
 
     private static final int BATCH = 32;
     private static final int BYTES_PER_NOTE = 48;
     private static final int MARGIN_BYTES = 32 << 10;
-    private static final int NUMBER_BITS = 14;
+    private static final int NUMBER_BITS = 15;
     private static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
     /** A note holds a link, above it the change's end, then whether it is a patch or an add, and then some hash. */
     private static final int END_MASK = 2 * MAX_BYTES - 1;
 
-    private static final int PARTIAL_SHIFT = 34;
+    private static final int PARTIAL_SHIFT = 36;
     private static final int HASH_SHIFT = PARTIAL_SHIFT + 1;
 
     /** A slot holds a number, above it a bit for each of its hashes, and then a count of patches and adds, which wraps around. */
-    private static final int FILTER_BITS = 14;
+    private static final int FILTER_BITS = 13;
 
     private static final int PARTIALS_SHIFT = NUMBER_BITS + FILTER_BITS;
 
     private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(int[].class);
+
+    /** Stands for this tail, and keeps nothing alive. */
+    final Object token = new Object();
 
     private final Pages base;
     private final byte[] changes;
@@ -51,6 +55,9 @@ final class Tail {
     private final int[] index;
     private int count;
     private int usedBytes;
+
+    /** No reader has been given a higher count. */
+    private int published;
 
     /** Keeps the compiler from dropping loads that only fill the cache. */
     int loaded;
@@ -75,6 +82,12 @@ final class Tail {
     }
 
     int count() {
+        return count;
+    }
+
+    /** Returns the count, for a version that readers will get. */
+    int publish() {
+        published = count;
         return count;
     }
 
@@ -116,14 +129,22 @@ final class Tail {
 
     /** Appends a change, or returns false if there is no room. */
     boolean append(ChangeCursor change) {
+        int hash = KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
+        // A frame can have hundreds of entries that write the same fields of one hot object, and only the last need be kept.
+        if (count > published
+                && count % BATCH != 0
+                && hasHash(count, hash)
+                && change.supersedes(moveTo(new ChangeCursor(), count))
+                && fits(change, changes.length - endOf(count - 1))) {
+            usedBytes = endOf(--count);
+        }
         if (!fits(change, changes.length - usedBytes) || count + 1 == notes.length) {
             return false;
         }
         System.arraycopy(change.array(), change.start(), changes, usedBytes, change.end() - change.start());
         usedBytes += change.end() - change.start();
-        long hash = KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
         long partial = change.isPartial() ? 1 : 0;
-        notes[++count] = hash << HASH_SHIFT | partial << PARTIAL_SHIFT | (long) usedBytes << NUMBER_BITS;
+        notes[++count] = (long) hash << HASH_SHIFT | partial << PARTIAL_SHIFT | (long) usedBytes << NUMBER_BITS;
         if (count % BATCH == 0) {
             finishBatch();
         }
@@ -138,25 +159,27 @@ final class Tail {
             return base.get(key, hash);
         }
         var change = new ChangeCursor();
-        List<Change> newestFirst = new ArrayList<>(2);
+        var later = new ChangeCursor();
+        int[] newestFirst = new int[4];
+        int found = 0;
         boolean needsBase = true;
-        while (number != 0) {
-            if (moveTo(change, number).hasKey(key)) {
-                newestFirst.add(change.decode());
-                needsBase = change.isPartial();
+        for (; number != 0; number = needsBase ? previous(hash, number, through) : 0) {
+            if (moveTo(change, number).hasKey(key) && (found == 0 || !later.supersedesOnSameKey(change))) {
+                newestFirst = found < newestFirst.length ? newestFirst : Arrays.copyOf(newestFirst, 2 * found);
+                newestFirst[found++] = number;
+                needsBase = moveTo(later, number).isPartial();
             }
-            number = needsBase ? previous(hash, number, through) : 0;
         }
         byte[] object = needsBase ? base.get(key, hash) : null;
-        for (int i = newestFirst.size() - 1; i >= 0; i--) {
-            object = newestFirst.get(i).applyTo(object);
+        while (found > 0) {
+            object = moveTo(change, newestFirst[--found]).applyTo(object);
         }
         return object;
     }
 
-    /** Tells whether the key may have a change between two counts. */
-    boolean mayHaveChanged(Key key, int since, int through) {
-        return since < through && newest(key.hashCode(), through) > since;
+    /** Tells whether a key with the hash may have a change between two counts. */
+    boolean mayHaveChanged(int hash, int since, int through) {
+        return since < through && newest(hash, through) > since;
     }
 
     Pages base() {
@@ -184,8 +207,7 @@ final class Tail {
         int lastHash = 0;
         for (int due = indexBatch(last); due != 0; due &= due - 1) {
             Key key = moveTo(new ChangeCursor(), last - Integer.numberOfTrailingZeros(due))
-                    .decode()
-                    .key();
+.key();
             if (key.hashCode() != lastHash) {
                 restate(key);
             }

@@ -1,5 +1,6 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.client.copy.Contents;
 import dev.hawser.MappingException;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
@@ -25,6 +26,9 @@ public final class KeyTypeCheck {
 
     /** A verdict lasts only for the copy that proved it. Threads may race on this, which only repeats the check. */
     private @Nullable Object provedBy;
+
+    /** The last sample of a whole copy that passed. A busy share has a new copy for every frame, and seldom loses that very key. */
+    private Contents.@Nullable Sighting passed;
 
     public KeyTypeCheck(CollectionKey keys) {
         this(keys, null, Object.class, null);
@@ -120,6 +124,10 @@ public final class KeyTypeCheck {
         if (names != null) {
             names.check(reader);
         }
+        Contents.Sighting earlier = passed;
+        if (earlier != null && reader.base().contents().stillHas(earlier)) {
+            return true;
+        }
         if (mayMixTypes) {
             reader.load(Selection.of(probeOf(keys)));
         }
@@ -141,6 +149,8 @@ public final class KeyTypeCheck {
             throw wrong;
         }
         provedBy = reader.base().token;
+        // A key that a run has fetched is in no tail.
+        passed = reader.base().ranges().isAll() ? reader.base().contents().sight(sample) : null;
         return true;
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.client.view;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.client.copy.ContentsEditor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
@@ -154,15 +155,15 @@ final class LiveShare {
             return 0;
         }
         long time = 0;
-        Slice last = null;
+        var change = new ChangeCursor();
         for (ByteReader in = section.data().reader(); in.hasMore(); ) {
             time = LogEntry.readTime(in);
-            invariant(stagedCatchUp || time > viewTime, "an entry at %d comes after the view at %d", time, viewTime);
-            Slice changes = in.readSlice();
-            stagedDoubts |= last != null && editor.applyBefore(last, changes);
-            last = changes;
+            if (time <= viewTime) {
+                invariant(stagedCatchUp, "an entry at %d comes after the view at %d", time, viewTime);
+            }
+            int start = in.skipBytes();
+            stagedDoubts |= editor.apply(change, in.array(), start, in.position());
         }
-        stagedDoubts |= last != null && editor.apply(last);
         return time;
     }
 

@@ -121,13 +121,37 @@ class ContentsTest {
             return out.toSlice();
         };
         for (int frame = 0; frame < 5_000; frame++) {
+            var before = new Version(editor.freeze(), new TreeMap<>(model));
             Slice first = nextEntry.get();
             Slice second = nextEntry.get();
-            editor.applyBefore(first, second);
+            editor.apply(first);
             editor.apply(second);
 
             assertThat(editor.freeze().get(keyOf(1))).isEqualTo(model.get(keyOf(1)));
+            assertThat(before.contents.get(keyOf(1))).isEqualTo(before.model.get(keyOf(1)));
         }
+    }
+
+    @Test
+    void aSightingVouchesOnlyForVersionsThatHaveTheKey() {
+        Key key = keyOf(1);
+        List<Contents> versions = new ArrayList<>();
+        for (int i = 0; i < 1_000; i++) {
+            apply(randomChange(keyOf(random.nextInt(10)), 40));
+            versions.add(editor.freeze());
+        }
+
+        int vouched = 0;
+        for (Contents sighted : versions) {
+            Contents.Sighting sighting = sighted.get(key) == null ? null : sighted.sight(key);
+            for (Contents other : versions) {
+                if (sighting != null && !other.equals(sighted) && other.stillHas(sighting)) {
+                    assertThat(other.get(key)).isNotNull();
+                    vouched++;
+                }
+            }
+        }
+        assertThat(vouched).isGreaterThan(versions.size());
     }
 
     @Test

@@ -186,7 +186,24 @@ public final class ByteReader {
         }
     }
 
+    /** Times and births take eight bytes, so those are taken in one load. */
     private long readUnsigned() {
+        if (end - position < Long.BYTES) {
+            return readUnsignedByBytes();
+        }
+        long word = Long.reverseBytes((long) ByteWriter.LONGS.get(array, position));
+        long lasts = ~word & 0x8080_8080_8080_8080L;
+        if (lasts == 0) {
+            return readUnsignedByBytes();
+        }
+        position += Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
+        word &= lasts ^ (lasts - 1);
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
+    }
+
+    private long readUnsignedByBytes() {
         long value = 0;
         int next = position;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {

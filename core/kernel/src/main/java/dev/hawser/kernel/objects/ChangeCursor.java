@@ -1,5 +1,7 @@
 package dev.hawser.kernel.objects;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.keys.Key;
@@ -17,36 +19,45 @@ public final class ChangeCursor {
 
     private static final byte RESERVED_BYTE = Key.RESERVED.bytes()[0];
 
-    private final ByteReader in = new ByteReader(Fields.NONE);
     private byte[] array = Fields.NONE;
     private int kind;
     private int start;
     private int keyStart;
     private int keyEnd;
     private int dataStart;
+    private int end;
 
     /** Moves to the change that starts at the position, and does not reach past the limit. */
     public ChangeCursor moveTo(byte[] changes, int position, int limit) {
+        ByteReader.require(position < limit, "the message is cut short");
         array = changes;
         start = position;
-        in.startOn(changes, position, limit);
-        kind = in.readByte();
-        keyStart = in.skipBytes();
-        keyEnd = in.position();
+        kind = changes[position];
+        long key = Bytes.extentAt(changes, position + 1, limit);
+        keyStart = Bytes.startOf(key);
+        keyEnd = Bytes.endOf(key);
         ByteReader.require(keyEnd - keyStart <= Key.MAX_DERIVED_BYTES, "a key is too long");
-        switch (kind) {
-            case PUT, PATCH -> dataStart = in.skipBytes();
-            case DELETE -> {}
-            case ADD -> in.readSigned();
-            default -> throw new MalformedException("a write stands where only a change may");
+        if (kind == PATCH || kind == PUT) {
+            long data = Bytes.extentAt(changes, keyEnd, limit);
+            dataStart = Bytes.startOf(data);
+            end = Bytes.endOf(data);
+        } else {
+            end = kind == DELETE ? keyEnd : endOfAdd(limit);
         }
         return this;
+    }
+
+    private int endOfAdd(int limit) {
+        ByteReader.require(kind == ADD, "a write stands where only a change may");
+        var in = new ByteReader(array, keyEnd, limit - keyEnd);
+        in.readSigned();
+        return in.position();
     }
 
     /** Lets go of the array. */
     public void release() {
         array = Fields.NONE;
-        in.startOn(array, 0, 0);
+        end = 0;
     }
 
     public byte[] array() {
@@ -58,7 +69,7 @@ public final class ChangeCursor {
     }
 
     public int end() {
-        return in.position();
+        return end;
     }
 
     public int keyStart() {
@@ -70,7 +81,7 @@ public final class ChangeCursor {
     }
 
     public boolean hasKey(Key key) {
-        return Arrays.equals(array, keyStart, keyEnd, key.bytes(), 0, key.length());
+        return Bytes.compare(array, keyStart, keyEnd, key.bytes(), 0, key.length()) == 0;
     }
 
     public boolean hasReservedKey() {
@@ -84,18 +95,24 @@ public final class ChangeCursor {
 
     /** Tells whether it has the same result whether or not the other change comes just before it. */
     public boolean supersedes(ChangeCursor earlier) {
-        if (!Arrays.equals(array, keyStart, keyEnd, earlier.array, earlier.keyStart, earlier.keyEnd)) {
-            return false;
-        }
-        return !isPartial() || (kind == PATCH && earlier.kind == PATCH && Fields.namesAll(fields(), earlier.fields()));
+        return Bytes.compare(array, keyStart, keyEnd, earlier.array, earlier.keyStart, earlier.keyEnd) == 0
+                && supersedesOnSameKey(earlier);
     }
 
-    private FieldWalk fields() {
-        return new FieldWalk().startOn(array, dataStart, end());
+    /** Tells the same of a change that is known to have its key. */
+    public boolean supersedesOnSameKey(ChangeCursor earlier) {
+        return !isPartial()
+                || (kind == PATCH
+                        && earlier.kind == PATCH
+                        && Fields.namesAll(array, dataStart, end, earlier.array, earlier.dataStart, earlier.end));
     }
 
     public boolean isAdd() {
         return kind == ADD;
+    }
+
+    public boolean isPatch() {
+        return kind == PATCH;
     }
 
     public boolean isDelete() {
@@ -104,6 +121,18 @@ public final class ChangeCursor {
 
     public Key key() {
         return Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
+    }
+
+    /** Does what {@link Change#applyTo} does. */
+    public byte @Nullable [] applyTo(byte @Nullable [] before) {
+        return switch (kind) {
+            case PUT -> Arrays.copyOfRange(array, dataStart, end);
+            case PATCH -> {
+                byte[] object = before == null ? Fields.NONE : before;
+                yield Fields.merge(object, 0, object.length, array, dataStart, end);
+            }
+            default -> decode().applyTo(before);
+        };
     }
 
     public Change decode() {

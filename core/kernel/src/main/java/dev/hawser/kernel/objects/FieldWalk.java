@@ -1,11 +1,11 @@
 package dev.hawser.kernel.objects;
 
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import java.util.Arrays;
 
 /** Stands on one of some {@link Fields} after another. It can be used again, and a step allocates nothing. */
 final class FieldWalk {
-    private final ByteReader in = new ByteReader(Fields.NONE);
     byte[] array = Fields.NONE;
     boolean present;
     int start;
@@ -13,6 +13,7 @@ final class FieldWalk {
     int nameEnd;
     int valueStart;
     int end;
+    private int limit;
 
     static FieldWalk over(byte[] fields) {
         return new FieldWalk().startOn(fields, 0, fields.length);
@@ -20,7 +21,7 @@ final class FieldWalk {
 
     FieldWalk startOn(byte[] fields, int from, int to) {
         array = fields;
-        in.startOn(fields, from, to);
+        limit = to;
         end = from;
         advance();
         return this;
@@ -28,12 +29,14 @@ final class FieldWalk {
 
     void advance() {
         start = end;
-        present = in.hasMore();
+        present = start < limit;
         if (present) {
-            nameStart = in.skipBytes();
-            nameEnd = in.position();
-            valueStart = in.skipBytes();
-            end = in.position();
+            long name = Bytes.extentAt(array, start, limit);
+            nameStart = Bytes.startOf(name);
+            nameEnd = Bytes.endOf(name);
+            long value = Bytes.extentAt(array, nameEnd, limit);
+            valueStart = Bytes.startOf(value);
+            end = Bytes.endOf(value);
         }
     }
 
@@ -57,15 +60,7 @@ final class FieldWalk {
         return false;
     }
 
-    /** Names are short, and mostly differ at once, where a plain loop beats {@link Arrays#compareUnsigned}. */
     int compareName(byte[] name, int from, int to) {
-        int length = nameEnd - nameStart;
-        for (int i = 0; i < Math.min(length, to - from); i++) {
-            int order = Byte.compareUnsigned(array[nameStart + i], name[from + i]);
-            if (order != 0) {
-                return order;
-            }
-        }
-        return length - (to - from);
+        return Bytes.compare(array, nameStart, nameEnd, name, from, to);
     }
 }

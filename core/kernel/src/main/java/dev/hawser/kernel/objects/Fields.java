@@ -1,5 +1,6 @@
 package dev.hawser.kernel.objects;
 
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -51,24 +52,25 @@ public final class Fields {
 
     /** Returns the object with the patch's fields set or removed. */
     public static byte[] merge(byte[] object, byte[] patch) {
-        var old = FieldWalk.over(object);
-        var fresh = FieldWalk.over(patch);
-        // Every replica and gateway makes this object, so it is measured first and then never copied.
-        var merged = new ByteWriter(object.length + growth(old, fresh));
-        merge(old.startOn(object, 0, object.length), object.length, fresh.startOn(patch, 0, patch.length), merged);
-        return merged.toArray();
+        return merge(object, 0, object.length, patch, 0, patch.length);
     }
 
-    private static int growth(FieldWalk old, FieldWalk fresh) {
-        int bytes = 0;
-        for (; fresh.present; fresh.advance()) {
-            if (old.skipTo(fresh)) {
-                bytes -= old.end - old.start;
-                old.advance();
-            }
-            bytes += fresh.hasValue() ? fresh.end - fresh.start : 0;
+    /** Does the same for parts of arrays. */
+    public static byte[] merge(byte[] object, int from, int to, byte[] patch, int patchFrom, int patchTo) {
+        // Every replica and gateway makes this object, so it is measured first and then never copied.
+        int bytes = to - from;
+        for (int next = patchFrom, kept = from; next < patchTo; ) {
+            long name = Bytes.extentAt(patch, next, patchTo);
+            long value = Bytes.extentAt(patch, Bytes.endOf(name), patchTo);
+            long replaced = placeOf(object, kept, to, patch, name);
+            kept = Bytes.endOf(replaced);
+            bytes += (Bytes.endOf(value) > Bytes.startOf(value) ? Bytes.endOf(value) - next : 0)
+                    - (kept - Bytes.startOf(replaced));
+            next = Bytes.endOf(value);
         }
-        return bytes;
+        var merged = new ByteWriter(bytes);
+        merge(object, from, to, patch, patchFrom, patchTo, merged);
+        return merged.toArray();
     }
 
     /** Returns the patch that has the effect of one patch and then another. Unlike {@link #merge}, it keeps the removals. */
@@ -87,20 +89,48 @@ public final class Fields {
         return both.writeRaw(first, old.start, first.length - old.start).toArray();
     }
 
-    static void merge(FieldWalk old, int oldEnd, FieldWalk fresh, ByteWriter merged) {
-        for (; fresh.present; fresh.advance()) {
-            int keptFrom = old.start;
-            boolean replaces = old.skipTo(fresh);
-            merged.writeRaw(old.array, keptFrom, old.start - keptFrom);
-            if (replaces) {
-                old.advance();
+    /** Writes the merged object. Every copy of a share runs this for most changes, so its walks are spelt out, to stay in registers. */
+    public static void merge(
+            byte[] object, int from, int to, byte[] patch, int patchFrom, int patchTo, ByteWriter merged) {
+        int kept = from;
+        for (int next = patchFrom; next < patchTo; ) {
+            long name = Bytes.extentAt(patch, next, patchTo);
+            long value = Bytes.extentAt(patch, Bytes.endOf(name), patchTo);
+            long replaced = placeOf(object, kept, to, patch, name);
+            merged.writeRaw(object, kept, Bytes.startOf(replaced) - kept);
+            kept = Bytes.endOf(replaced);
+            int end = Bytes.endOf(value);
+            if (end > Bytes.startOf(value)) {
+                if (Bytes.startOf(name) == next + 1 && Bytes.startOf(value) == Bytes.endOf(name) + 1) {
+                    merged.writeRaw(patch, next, end - next);
+                } else {
+                    // A sender may have padded the lengths.
+                    merged.writeBytes(patch, Bytes.startOf(name), Bytes.endOf(name));
+                    merged.writeBytes(patch, Bytes.startOf(value), end);
+                }
             }
-            if (fresh.hasValue()) {
-                merged.writeBytes(fresh.array, fresh.nameStart, fresh.nameEnd);
-                merged.writeBytes(fresh.array, fresh.valueStart, fresh.end);
-            }
+            next = end;
         }
-        merged.writeRaw(old.array, old.start, oldEnd - old.start);
+        merged.writeRaw(object, kept, to - kept);
+    }
+
+    /** Returns the extent of the whole field whose name has an extent in another array, or an empty one where that would stand. */
+    private static long placeOf(byte[] fields, int from, int to, byte[] other, long wanted) {
+        int start = from;
+        while (start < to) {
+            long name = Bytes.extentAt(fields, start, to);
+            int order = Bytes.compare(
+                    fields, Bytes.startOf(name), Bytes.endOf(name), other, Bytes.startOf(wanted), Bytes.endOf(wanted));
+            if (order > 0) {
+                break;
+            }
+            int end = Bytes.endOf(Bytes.extentAt(fields, Bytes.endOf(name), to));
+            if (order == 0) {
+                return Bytes.extent(start, end - start);
+            }
+            start = end;
+        }
+        return Bytes.extent(start, 0);
     }
 
     /** Tells whether the object has each of the expected values, an empty one standing for a field that is missing or null. */
@@ -126,14 +156,18 @@ public final class Fields {
 
     /** Tells whether the patch sets or removes every field of the object. */
     static boolean namesAll(byte[] patch, byte[] object) {
-        return namesAll(FieldWalk.over(patch), FieldWalk.over(object));
+        return namesAll(patch, 0, patch.length, object, 0, object.length);
     }
 
-    static boolean namesAll(FieldWalk named, FieldWalk field) {
-        for (; field.present; field.advance()) {
-            if (!named.skipTo(field)) {
+    static boolean namesAll(byte[] patch, int patchFrom, int patchTo, byte[] object, int from, int to) {
+        for (int next = from, passed = patchFrom; next < to; ) {
+            long name = Bytes.extentAt(object, next, to);
+            long named = placeOf(patch, passed, patchTo, object, name);
+            passed = Bytes.endOf(named);
+            if (passed == Bytes.startOf(named)) {
                 return false;
             }
+            next = Bytes.endOf(Bytes.extentAt(object, Bytes.endOf(name), to));
         }
         return true;
     }

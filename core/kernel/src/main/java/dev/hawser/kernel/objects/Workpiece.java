@@ -86,8 +86,7 @@ public final class Workpiece {
 
     private void patch(ChangeCursor change) {
         ByteWriter out = spare.clear();
-        old.startOn(array, start, end);
-        Fields.merge(old, end, fresh.startOn(change.array(), change.dataStart(), change.end()), out);
+        Fields.merge(array, start, end, change.array(), change.dataStart(), change.end(), out);
         spare = merged;
         merged = out;
         set(out.array(), 0, out.size());
