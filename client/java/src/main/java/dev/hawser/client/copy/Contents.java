@@ -64,7 +64,8 @@ public final class Contents {
     public boolean stillHas(Sighting sighting) {
         return form instanceof Tail tail
                 && tail.token.equals(sighting.tail)
-                && !tail.mayHaveChanged(sighting.hash, Math.min(count, sighting.count), Math.max(count, sighting.count));
+                && !tail.mayHaveChanged(
+                        sighting.hash, Math.min(count, sighting.count), Math.max(count, sighting.count));
     }
 
     /** Says that some version had a key. It keeps no objects alive. */

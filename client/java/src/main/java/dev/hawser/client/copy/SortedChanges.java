@@ -8,7 +8,6 @@ import dev.hawser.kernel.values.SeenOffsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.List;
 
 /**
  * The encoded changes in a part of an array, ordered by key. Those to one key keep their order.
@@ -123,7 +122,9 @@ final class SortedChanges {
             for (int i = from; i < to; i++) {
                 int start = keyStart(places[i]) + depth;
                 int length = keyEnd(places[i]) - start;
-                heads[i] = length == 0 ? 0 : (Bytes.wordAt(array, start, length) & ~0xFFL) | Math.min(length, HEAD_BYTES + 1);
+                heads[i] = length == 0
+                        ? 0
+                        : (Bytes.wordAt(array, start, length) & ~0xFFL) | Math.min(length, HEAD_BYTES + 1);
             }
             unsorted.add(new Stretch(from, to, depth));
         }

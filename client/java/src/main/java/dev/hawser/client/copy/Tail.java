@@ -1,6 +1,5 @@
 package dev.hawser.client.copy;
 
-import java.util.Arrays;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -10,8 +9,7 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +128,8 @@ final class Tail {
     /** Appends a change, or returns false if there is no room. */
     boolean append(ChangeCursor change) {
         int hash = KeyHash.of(change.array(), change.keyStart(), change.keyEnd());
-        // A frame can have hundreds of entries that write the same fields of one hot object, and only the last need be kept.
+        // A frame can have hundreds of entries that write the same fields of one hot object, and only the last need be
+        // kept.
         if (count > published
                 && count % BATCH != 0
                 && hasHash(count, hash)
@@ -207,7 +206,7 @@ final class Tail {
         int lastHash = 0;
         for (int due = indexBatch(last); due != 0; due &= due - 1) {
             Key key = moveTo(new ChangeCursor(), last - Integer.numberOfTrailingZeros(due))
-.key();
+                    .key();
             if (key.hashCode() != lastHash) {
                 restate(key);
             }

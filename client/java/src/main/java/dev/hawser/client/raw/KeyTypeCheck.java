@@ -1,7 +1,7 @@
 package dev.hawser.client.raw;
 
-import dev.hawser.client.copy.Contents;
 import dev.hawser.MappingException;
+import dev.hawser.client.copy.Contents;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;

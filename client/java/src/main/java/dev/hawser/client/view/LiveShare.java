@@ -2,13 +2,12 @@ package dev.hawser.client.view;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.client.copy.ContentsEditor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.KeyRanges;
+import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Doubt;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;

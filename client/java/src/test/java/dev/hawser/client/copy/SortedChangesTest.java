@@ -36,7 +36,9 @@ class SortedChangesTest {
                 assertThat(sorted.get(i).decode()).isEqualTo(changes.get(i));
                 assertThat(sorted.repeatsKey(i + 1))
                         .isEqualTo(i + 1 < count
-                                && changes.get(i + 1).key().equals(changes.get(i).key()));
+                                && changes.get(i + 1)
+                                        .key()
+                                        .equals(changes.get(i).key()));
             }
         }
     }

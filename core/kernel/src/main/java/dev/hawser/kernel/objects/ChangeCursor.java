@@ -1,11 +1,10 @@
 package dev.hawser.kernel.objects;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
-import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.keys.Key;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands on one encoded {@link Change} at a time, and copies nothing. Every copy of a share goes through every change,

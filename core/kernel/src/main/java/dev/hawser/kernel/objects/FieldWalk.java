@@ -1,8 +1,6 @@
 package dev.hawser.kernel.objects;
 
 import dev.hawser.kernel.bytes.Bytes;
-import dev.hawser.kernel.bytes.ByteReader;
-import java.util.Arrays;
 
 /** Stands on one of some {@link Fields} after another. It can be used again, and a step allocates nothing. */
 final class FieldWalk {

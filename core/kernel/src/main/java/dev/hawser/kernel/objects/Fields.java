@@ -1,8 +1,8 @@
 package dev.hawser.kernel.objects;
 
-import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -50,8 +50,10 @@ class BytesTest {
         for (int i = 0; i < 50_000; i++) {
             long number = random.nextLong() >> random.nextInt(Long.SIZE);
             int following = random.nextInt(10);
-            var in = new ByteReader(
-                    new ByteWriter().writeSigned(number).writeRaw(edges(following)).toArray());
+            var in = new ByteReader(new ByteWriter()
+                    .writeSigned(number)
+                    .writeRaw(edges(following))
+                    .toArray());
 
             assertThat(in.readSigned()).isEqualTo(number);
             assertThat(in.remaining()).isEqualTo(following);
