@@ -1,6 +1,6 @@
 # The lead goes to the best store
 
-**Status: current.**
+**Status: current, but for the means of round trips, which [stalling-leaders](stalling-leaders.md) has replaced.**
 
 ## The problem
 

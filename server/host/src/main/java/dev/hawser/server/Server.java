@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.StallMeter;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -73,6 +74,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code disk-history}: the history's files, and {@code history} its messages;
  *   <li>{@code hub} and {@code lane-N}: the gateway;
  *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
+ *   <li>{@code stalls}: finding out whether a store gets its processor time;
  *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
  * </ul>
  */
@@ -82,6 +84,9 @@ public final class Server {
 
     /** The name of the loop for slow work that needs neither the disk nor the network. */
     public static final String CHORES_LOOP = "chores";
+
+    /** The name of the loop that only measures how late it is woken. */
+    public static final String STALLS_LOOP = "stalls";
 
     /** A large history takes longer to fetch, and a server is of use without it. The status tells of the rest. */
     private static final int HISTORY_PATIENCE_TICKS = 150;
@@ -102,6 +107,7 @@ public final class Server {
     private final Witnesses witnesses;
     private final HeldRevocations revocations;
     private final Deletions deletions;
+    private final StallMeter stalls;
     private final RoundTrips roundTrips;
     private final Placer placer;
     private final Merger merger;
@@ -159,7 +165,8 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        roundTrips = new RoundTrips(control, courier);
+        stalls = new StallMeter(self.store() ? world.loop(STALLS_LOOP) : loop, settings.silence());
+        roundTrips = new RoundTrips(control, courier, stalls);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
         strays = new Strays(control);
@@ -393,6 +400,7 @@ public final class Server {
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
         if (history != null) {
+            timers.add(stalls.start());
             history.start(Objects.requireNonNull(host)::fail);
         }
         if (gateway != null) {
@@ -411,7 +419,6 @@ public final class Server {
         reconcile();
         if (replicas != null) {
             timekeeper.tick();
-            roundTrips.tick();
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
@@ -441,6 +448,9 @@ public final class Server {
                 || ++ticksWithoutHistory > HISTORY_PATIENCE_TICKS
                 || (serves && (history == null || history.hasAllThatOthersHave()));
         ready = serves && hasFetchedHistory;
+        if (replicas != null) {
+            roundTrips.tick();
+        }
     }
 
     private void onDirectoryLost(int gateway) {

@@ -29,6 +29,8 @@ public final class Liveness {
     /** Timers are late by about a millisecond on any machine. */
     private static final int NOTICEABLE_DELAY_MICROS = 2_000;
 
+    private static final int AVERAGED_PINGS = 8;
+
     private final Silence silence;
     private final int self;
     private final LongSupplier monotonicMicros;
@@ -43,6 +45,7 @@ public final class Liveness {
         final AtomicLong silenceMicros = new AtomicLong();
         volatile @Nullable Heard heard;
         volatile long latencyMicros;
+        volatile double stalledPercent;
     }
 
     Liveness(int self, LongSupplier monotonicMicros, Silence silence) {
@@ -81,8 +84,17 @@ public final class Liveness {
         return peer == null || !isUp(store) ? 0 : peer.latencyMicros;
     }
 
-    public void onLatency(int store, long micros) {
-        peer(store).latencyMicros = micros;
+    /** Returns for what part of the last few seconds the store has stood still, by its own reports. */
+    public int stalledPercent(int store) {
+        Peer peer = peers.get(store);
+        return peer == null ? 0 : (int) peer.stalledPercent;
+    }
+
+    public void onPing(int store, ToServer.Ping ping) {
+        Peer peer = peer(store);
+        double before = peer.stalledPercent;
+        peer.latencyMicros = ping.latencyMicros();
+        peer.stalledPercent = before + (ping.stalledPercent() - before) / AVERAGED_PINGS;
     }
 
     /** Tells whether some store has lately said {@link ToServer.HistoryFull}. */

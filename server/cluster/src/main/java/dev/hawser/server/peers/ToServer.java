@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
@@ -125,9 +126,15 @@ public sealed interface ToServer extends Message {
     @Kind(31)
     record Forwarding(Mailbox to) implements ToServer {}
 
-    /** Times a round trip from a store, and tells what such round trips have shown of that store, or 0. */
+    /**
+     * Times a round trip from a store, and tells what such round trips have shown of that store, or 0.
+     *
+     * @param stalledPercent for what part of the time since its last ping the store has stood still
+     */
     @Kind(90)
-    record Ping(@Fixed long sentAtMicros, long latencyMicros) implements ToServer {}
+    record Ping(@Fixed long sentAtMicros, long latencyMicros, @OptionalField(1) int stalledPercent) implements ToServer {
+        public static final int STALLS_VERSION = 11;
+    }
 
     @Kind(91)
     record Pong(@Fixed long sentAtMicros) implements ToServer {}

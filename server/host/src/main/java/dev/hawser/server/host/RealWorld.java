@@ -2,6 +2,7 @@ package dev.hawser.server.host;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import java.util.Set;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -68,7 +69,7 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public Loop loop(String name) {
         NettyLoop loop = newLoop(name);
-        if (!name.startsWith(BLOCKING_PREFIX) && !name.equals(Server.CHORES_LOOP)) {
+        if (!name.startsWith(BLOCKING_PREFIX) && !Set.of(Server.CHORES_LOOP, Server.STALLS_LOOP).contains(name)) {
             mesh.addLoop(loop);
         } else if (name.equals(Server.LOG_LOOP)) {
             mesh.addLogLoop(loop);

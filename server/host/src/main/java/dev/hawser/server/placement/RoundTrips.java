@@ -1,5 +1,8 @@
 package dev.hawser.server.placement;
 
+import dev.hawser.server.peers.Liveness;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
@@ -17,29 +20,29 @@ import java.util.stream.IntStream;
 
 /**
  * Measures each store's <em>latency</em>, which is what a commit would spend in the network if that store led: the round trip to the median
- * gateway, plus that to the quickest other store. A host that withholds cores shows in it too, as a thread must wake for each answer.
+ * gateway, plus that to the quickest other store, plus a thread's waking for each. Its pings also tell the others how much it {@linkplain StallMeter stalls}.
  *
- * <p>Every store measures alike, whether it leads or not. That is done on the control loop, where a ping waits behind no group's work.
+ * <p>A leader is compared with its followers, so the figure must not rise with the load. Pings therefore go between control loops, and a round
+ * trip is the lower quartile of the last few, which have met no queue.
  */
 public final class RoundTrips {
     private static final int PING_EVERY_TICKS = 2;
-    private static final int AVERAGED_PINGS = 16;
+    private static final int KEPT_PINGS = 16;
     private static final long CLEAR_MICROS = 500;
-
-    /** A ping counts for at most this much more than twice the average, so that one pause says little. */
-    private static final long OUTLIER_MICROS = Micros.ofMillis(10);
-
-    private record Average(long micros, int pings) {}
 
     private final Control control;
     private final Courier courier;
-    private final Map<Integer, Average> byPeer = new HashMap<>();
+    private final StallMeter stalls;
+    private final StallingLeaders stallingLeaders;
+    private final Map<Integer, Deque<Long>> lastMicrosByPeer = new HashMap<>();
     private final Map<Integer, Long> unburdenedByStore = new HashMap<>();
     private long ticks;
 
-    public RoundTrips(Control control, Courier courier) {
+    public RoundTrips(Control control, Courier courier, StallMeter stalls) {
         this.control = control;
         this.courier = courier;
+        this.stalls = stalls;
+        stallingLeaders = new StallingLeaders(control);
     }
 
     /** Returns the latency that the store had when it last led no data group, or 0. */
@@ -49,28 +52,38 @@ public final class RoundTrips {
 
     /** Returns those of the stores that are clearly slower than the best. Such a choice costs nothing, so a small difference will do. */
     static List<Integer> slowerOf(List<Integer> stores, Paths paths) {
+        Liveness liveness = paths.liveness();
+        int leastPercent = stores.stream().filter(liveness::isUp).mapToInt(liveness::stalledPercent).min().orElse(0);
+        Predicate<Integer> isStalling = store -> liveness.stalledPercent(store) >= leastPercent + StallingLeaders.CLEAR_PERCENT;
         long bestMicros = stores.stream()
-                .mapToLong(paths.liveness()::latencyMicros)
+                .filter(isStalling.negate())
+                .mapToLong(liveness::latencyMicros)
                 .filter(micros -> micros > 0)
                 .min()
                 .orElse(0);
         return stores.stream()
-                .filter(store -> paths.liveness().latencyMicros(store) > bestMicros * 6 / 5 + CLEAR_MICROS)
+                .filter(isStalling.or(store -> liveness.latencyMicros(store) > bestMicros * 6 / 5 + CLEAR_MICROS))
                 .toList();
     }
 
-    private void note(int store, long latencyMicros) {
-        control.paths().liveness().onLatency(store, latencyMicros);
+    private void note(int store, ToServer.Ping ping) {
+        control.paths().liveness().onPing(store, ping);
         Directory directory = control.copy().latest();
-        if (directory != null
-                && IntStream.rangeClosed(1, directory.layout().highestGroup())
-                        .mapToObj(control.paths().leaders()::leaderOf)
-                        .noneMatch(leader -> leader != null && leader.server() == store)) {
-            unburdenedByStore.put(store, latencyMicros);
+        if (directory == null) {
+            return;
+        }
+        if (IntStream.rangeClosed(1, directory.layout().highestGroup())
+                .mapToObj(control.paths().leaders()::leaderOf)
+                .noneMatch(leader -> leader != null && leader.server() == store)) {
+            unburdenedByStore.put(store, ping.latencyMicros());
+        }
+        // Only a store ticks, and only stores move leads.
+        if (ticks > 0) {
+            stallingLeaders.onReport(store, ping.stalledPercent(), directory.layout());
         }
     }
 
-    /** Only a store needs to tick. */
+    /** Only a store needs to tick. Whatever it does after this in the same task would count as part of the round trips. */
     public void tick() {
         Directory directory = control.copy().latest();
         if (directory == null || ++ticks % PING_EVERY_TICKS != 0) {
@@ -81,14 +94,16 @@ public final class RoundTrips {
         long[] toStores = sortedMicros(peers, Member::store);
         long latency = toGateways.length == 0 || toStores.length == 0
                 ? 0
-                : toGateways[(toGateways.length - 1) / 2] + toStores[0];
-        note(control.self(), latency);
-        var ping = new ToServer.Ping(control.loop().nowMicros(), latency);
+                : toGateways[(toGateways.length - 1) / 2] + toStores[0] + 2 * stalls.wakingMicros();
+        int stalledPercent = stalls.takePercent();
+        boolean tellsStalls = directory.releases().version() >= ToServer.Ping.STALLS_VERSION;
+        var ping = new ToServer.Ping(control.loop().nowMicros(), latency, tellsStalls ? stalledPercent : 0);
+        note(control.self(), ping);
         peers.forEach(peer -> courier.send(Mailbox.ofServer(peer.id()), ping));
     }
 
     public void onPing(int store, ToServer.Ping ping) {
-        note(store, ping.latencyMicros());
+        note(store, ping);
         courier.send(Mailbox.ofServer(store), new ToServer.Pong(ping.sentAtMicros()));
     }
 
@@ -96,10 +111,11 @@ public final class RoundTrips {
         long micros = control.loop().nowMicros() - pong.sentAtMicros();
         // An answer to an earlier run has the time of another clock.
         if (micros >= 0) {
-            Average before = byPeer.getOrDefault(peer, new Average(0, 0));
-            int pings = Math.min(before.pings + 1, AVERAGED_PINGS);
-            long counted = Math.min(micros, 2 * before.micros + OUTLIER_MICROS);
-            byPeer.put(peer, new Average(before.micros + (counted - before.micros) / pings, pings));
+            Deque<Long> last = lastMicrosByPeer.computeIfAbsent(peer, unused -> new ArrayDeque<>());
+            last.add(micros);
+            if (last.size() > KEPT_PINGS) {
+                last.remove();
+            }
         }
     }
 
@@ -114,9 +130,9 @@ public final class RoundTrips {
     private long[] sortedMicros(List<Member> peers, Predicate<Member> role) {
         return peers.stream()
                 .filter(role)
-                .map(peer -> byPeer.getOrDefault(peer.id(), new Average(0, 0)))
-                .filter(average -> average.pings == AVERAGED_PINGS)
-                .mapToLong(Average::micros)
+                .map(peer -> lastMicrosByPeer.get(peer.id()))
+                .filter(last -> last != null && last.size() == KEPT_PINGS)
+                .mapToLong(last -> last.stream().sorted().toList().get(KEPT_PINGS / 4))
                 .sorted()
                 .toArray();
     }

@@ -1,5 +1,6 @@
 package dev.hawser.server.placement;
 
+import java.util.Set;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.Paths;
@@ -43,7 +44,7 @@ public final class SlowLeaders {
     private final Silence silence;
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
-    private volatile int slowServer;
+    private volatile Set<Integer> resting = Set.of();
     private volatile long restsUntilMicros = Long.MIN_VALUE;
 
     public SlowLeaders(LongSupplier nowMicros, Paths paths) {
@@ -54,7 +55,20 @@ public final class SlowLeaders {
 
     /** Any thread may ask this. */
     public boolean isSlow(int server) {
-        return server == slowServer && nowMicros.getAsLong() < restsUntilMicros;
+        return resting.contains(server) && isAnySlow();
+    }
+
+    boolean isAnySlow() {
+        return nowMicros.getAsLong() < restsUntilMicros;
+    }
+
+    /** Has a slow server lead nothing for a while, along with those that would do no better. That ends any earlier rest. */
+    void rest(int server, Set<Integer> unfit, String finding) {
+        // A server that has just started may only be cold. If it is not, its rests grow quickly.
+        long restMicros = Math.min(2 * paths.liveness().uptimeMicros(server), silence.microsOf(LONGEST_REST_TICKS));
+        LOG.warn("Server {} {}, so it will lead nothing for {} seconds", server, finding, restMicros / Micros.ofSeconds(1));
+        resting = unfit;
+        restsUntilMicros = nowMicros.getAsLong() + restMicros;
     }
 
     public void heard(int server, ToServer.Leading leading) {
@@ -68,16 +82,8 @@ public final class SlowLeaders {
         byGroup.put(
                 leading.group(),
                 new Pace(server, leading, Math.max(0, Math.min(slowMicros, silence.microsOf(PATIENCE_TICKS)))));
-        if (slowMicros >= silence.microsOf(PATIENCE_TICKS) && !isSlow(slowServer)) {
-            // A server that has just started may only be cold. If it is not, its rests grow quickly.
-            long restMicros = Math.min(2 * paths.liveness().uptimeMicros(server), silence.microsOf(LONGEST_REST_TICKS));
-            LOG.warn(
-                    "Server {} replicates group {} far more slowly than other leaders do theirs, so it will lead nothing for {} seconds",
-                    server,
-                    leading.group(),
-                    restMicros / Micros.ofSeconds(1));
-            slowServer = server;
-            restsUntilMicros = nowMicros.getAsLong() + restMicros;
+        if (slowMicros >= silence.microsOf(PATIENCE_TICKS) && !isAnySlow()) {
+            rest(server, Set.of(server), "replicates group %d far more slowly than other leaders do theirs".formatted(leading.group()));
         }
     }
 

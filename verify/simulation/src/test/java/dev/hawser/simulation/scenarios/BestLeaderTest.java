@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.ToIntFunction;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.admin.ClusterStatus;
@@ -61,6 +62,84 @@ class BestLeaderTest {
 
         leader().process().starve(3_000);
         assertThat(handOversIn(20, () -> {})).isZero();
+    }
+
+    @Test
+    void aLeaderThatGetsHalfOfTheTimeIsReplacedWithinThreeSecondsAndSoAreItsSuccessors() {
+        var dice = new Dice(1);
+        for (int round = 0; round < 5; round++) {
+            story.passMillis(12_000);
+            SimulatedServer victim = leader();
+
+            stutter(3_000, dice, store -> store == victim ? 50 : 0);
+
+            assertThat(leader()).isNotEqualTo(victim);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void itsSuccessorIsTheFollowerThatDoesNotStall(int index) {
+        SimulatedServer calm = stores.stream().filter(store -> store != first).toList().get(index);
+        story.passMillis(6_000);
+
+        stutter(3_000, new Dice(1), store -> store == calm ? 0 : 50);
+
+        assertThat(leader()).isEqualTo(calm);
+    }
+
+    @Test
+    void stallsThatGoWithTheLeadCostOneTrial() {
+        story.passMillis(60_000);
+        int term = term();
+
+        stutter(60_000, new Dice(1), store -> store == leader() ? 50 : 0);
+
+        assertThat(term()).isEqualTo(term + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 0", "50, 50"})
+    void aLeaderOnANoisyHostStaysAndSoDoesOneWhoseFollowersAreNoBetter(int ownPercent, int othersPercent) {
+        int term = term();
+
+        stutter(300_000, new Dice(1), store -> store == first ? ownPercent : othersPercent);
+
+        assertThat(term()).isEqualTo(term);
+    }
+
+    /** On real machines the mean round trips of a busy leader were twice those of its followers. */
+    @Test
+    void queuesThatDelayHalfOfABusyLeadersPingsMoveNothing() {
+        var dice = new Dice(1);
+        int term = term();
+
+        for (int millis = 0; millis < 60_000; millis += 20) {
+            story.cluster.meshes().makeLate(first.id(), dice.between(0, 1) * 3L * ROUND_TRIP_MICROS);
+            story.passMillis(20);
+        }
+
+        assertThat(term()).isEqualTo(term);
+    }
+
+    /** Stops each store for its part of the time, in slices of 5 to 45 ms. */
+    private void stutter(int millis, Dice dice, ToIntFunction<SimulatedServer> percentOf) {
+        int[] wakesAtMillis = new int[stores.size()];
+        for (int now = 0; now < millis; now++) {
+            for (int i = 0; i < stores.size(); i++) {
+                int percent = percentOf.applyAsInt(stores.get(i));
+                if (now > wakesAtMillis[i] && dice.between(1, 25 * (100 - percent)) <= percent) {
+                    int sliceMillis = dice.between(5, 45);
+                    stores.get(i).process().pause(Micros.ofMillis(sliceMillis));
+                    wakesAtMillis[i] = now + sliceMillis;
+                }
+            }
+            story.passMillis(1);
+        }
+    }
+
+    private int term() {
+        return new Operator(story).awaitStatus(ClusterStatus::settled).groups().get(1).term();
     }
 
     @Test

@@ -1,0 +1,49 @@
+# Telling a starved leader from a busy one
+
+**Status: current.** It replaces the means of [best-leader](best-leader.md).
+
+## The problem
+
+In all three runs of 0.5.0 on 46 machines the cluster moved the lead, and one move failed 8,600 calls. Each time the leader's mean round trips were 11.5 to 13.7 ms, and its followers' 5.1 to 5.8.
+That leader's host withheld 0.04 of 6 cores, and the prototype's handoff was only 7% longer on it. Yet a leader that was stopped for half of the time stayed for 10 to 30 s.
+
+One number had to show three things: a long network path, a host that withholds cores, and the queues of a busy server, which should not count. A mean adds them all up.
+By reading we found one more bias. A ping was stamped early in the control loop's tick and sent after it, so both round trips included the rest of that tick, which is longest on the directory's leader.
+
+## The choice
+
+There are now two measures, and neither rises with the load.
+
+- **The path** is the lower quartile of 16 pings, sent at the end of the tick, plus the usual waking time of an idle thread. The rule that uses it is unchanged.
+- **The stalls** are counted by a thread that has no other work. It asks to be woken every 20 ms, and misses a sample if it is over 3 ms late. A host that stops it for half of the time, in slices of 5 to 45 ms, makes it miss 44%.
+
+Each ping tells the part that was missed. Stores add up by how much a leader's exceeds its best follower's by more than 28 points, and rest the leader once that comes to 0.2 s.
+That cumulative sum is the quickest test for a given rate of false alarms. These are from [stalls.py](stalling-leaders/stalls.py), with followers that never stall, which is the worst case.
+
+| The leader loses | It is found after |
+|---|---|
+| 50% | 1.4 s at the median, 2.2 s in nine of ten cases, and 3.4 s in 99 of 100 |
+| 40% | 2.4 s at the median |
+| 30% | 19 s at the median |
+| 25% | 2 to 12 minutes |
+| 20%; 15%; 10% | not in four hours |
+
+On the eight minutes that we have of six real hosts, three would never have lost the lead, though they withheld up to 35% in a second. The others would have, in spells of 35 to 48%, in which the header cannot keep up.
+
+| Option | Why not |
+|---|---|
+| The stolen time that the host reports | It misses a throttled container and a stopped process, and not every host reports it |
+| The lateness of the control loop or the replica's | Both grow with their own work |
+| A threshold on the last two seconds | By our estimate it is as quick, and moves a leader that loses a fifth several times an hour |
+| A quartile alone | `BestLeaderTest` then kept a leader whose threads all wake up to 3 ms late. Hence the waking time |
+
+## What went wrong on the way
+
+The first version rested one of two starved leaders, and gave its group to a third server that then turned slow and could no longer be compared with anybody. `SlowLeaderTest` caught it.
+Views wait for the slowest group, so a leader is now rested only if it is also worse than every other leader.
+
+## What it does not do
+
+- A follower that stalls keeps its replica, and only stands last in elections. Such a follower does not show in the p99, its host usually recovers within a minute, and a move copies the whole group.
+- Stalls that come of the load, as under a quota, cost one handover in ten minutes.
+- Until all servers run 0.6.0, none tells of its stalls.
