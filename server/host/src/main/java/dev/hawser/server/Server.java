@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.StallMeter;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -48,6 +47,7 @@ import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
 import dev.hawser.server.placement.Splitter;
+import dev.hawser.server.placement.StallMeter;
 import dev.hawser.server.placement.Strays;
 import dev.hawser.server.store.history.HistoryReport;
 import dev.hawser.server.store.history.HistoryService;

@@ -1,9 +1,9 @@
 package dev.hawser.server.peers;
 
-import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
+import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -132,7 +132,10 @@ public sealed interface ToServer extends Message {
      * @param stalledPercent for what part of the time since its last ping the store has stood still
      */
     @Kind(90)
-    record Ping(@Fixed long sentAtMicros, long latencyMicros, @OptionalField(1) int stalledPercent) implements ToServer {
+    record Ping(
+            @Fixed long sentAtMicros,
+            long latencyMicros,
+            @OptionalField(1) int stalledPercent) implements ToServer {
         public static final int STALLS_VERSION = 11;
     }
 

@@ -2,7 +2,6 @@ package dev.hawser.server.host;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import java.util.Set;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -29,6 +28,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -69,7 +69,8 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public Loop loop(String name) {
         NettyLoop loop = newLoop(name);
-        if (!name.startsWith(BLOCKING_PREFIX) && !Set.of(Server.CHORES_LOOP, Server.STALLS_LOOP).contains(name)) {
+        if (!name.startsWith(BLOCKING_PREFIX)
+                && !Set.of(Server.CHORES_LOOP, Server.STALLS_LOOP).contains(name)) {
             mesh.addLoop(loop);
         } else if (name.equals(Server.LOG_LOOP)) {
             mesh.addLogLoop(loop);

@@ -1,17 +1,16 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.server.peers.Liveness;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Liveness;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,8 +52,13 @@ public final class RoundTrips {
     /** Returns those of the stores that are clearly slower than the best. Such a choice costs nothing, so a small difference will do. */
     static List<Integer> slowerOf(List<Integer> stores, Paths paths) {
         Liveness liveness = paths.liveness();
-        int leastPercent = stores.stream().filter(liveness::isUp).mapToInt(liveness::stalledPercent).min().orElse(0);
-        Predicate<Integer> isStalling = store -> liveness.stalledPercent(store) >= leastPercent + StallingLeaders.CLEAR_PERCENT;
+        int leastPercent = stores.stream()
+                .filter(liveness::isUp)
+                .mapToInt(liveness::stalledPercent)
+                .min()
+                .orElse(0);
+        Predicate<Integer> isStalling =
+                store -> liveness.stalledPercent(store) >= leastPercent + StallingLeaders.CLEAR_PERCENT;
         long bestMicros = stores.stream()
                 .filter(isStalling.negate())
                 .mapToLong(liveness::latencyMicros)

@@ -1,11 +1,11 @@
 package dev.hawser.server.placement;
 
-import java.util.Set;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -66,7 +66,11 @@ public final class SlowLeaders {
     void rest(int server, Set<Integer> unfit, String finding) {
         // A server that has just started may only be cold. If it is not, its rests grow quickly.
         long restMicros = Math.min(2 * paths.liveness().uptimeMicros(server), silence.microsOf(LONGEST_REST_TICKS));
-        LOG.warn("Server {} {}, so it will lead nothing for {} seconds", server, finding, restMicros / Micros.ofSeconds(1));
+        LOG.warn(
+                "Server {} {}, so it will lead nothing for {} seconds",
+                server,
+                finding,
+                restMicros / Micros.ofSeconds(1));
         resting = unfit;
         restsUntilMicros = nowMicros.getAsLong() + restMicros;
     }
@@ -83,7 +87,10 @@ public final class SlowLeaders {
                 leading.group(),
                 new Pace(server, leading, Math.max(0, Math.min(slowMicros, silence.microsOf(PATIENCE_TICKS)))));
         if (slowMicros >= silence.microsOf(PATIENCE_TICKS) && !isAnySlow()) {
-            rest(server, Set.of(server), "replicates group %d far more slowly than other leaders do theirs".formatted(leading.group()));
+            rest(
+                    server,
+                    Set.of(server),
+                    "replicates group %d far more slowly than other leaders do theirs".formatted(leading.group()));
         }
     }
 

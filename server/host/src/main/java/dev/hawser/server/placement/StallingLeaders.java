@@ -67,7 +67,8 @@ final class StallingLeaders {
                 && (!slow.isAnySlow() || spell.calmReports >= CALM_REPORTS)) {
             Set<Integer> unfit = new TreeSet<>(List.of(store));
             followers.stream()
-                    .filter(follower -> !near.contains(follower) || liveness.stalledPercent(follower) >= best + CLEAR_PERCENT)
+                    .filter(follower ->
+                            !near.contains(follower) || liveness.stalledPercent(follower) >= best + CLEAR_PERCENT)
                     .forEach(unfit::add);
             slow.rest(store, unfit, "stands still for much of the time, as if its host withheld processor time");
         }

@@ -2,7 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.ToIntFunction;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.admin.ClusterStatus;
@@ -11,6 +10,7 @@ import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +80,8 @@ class BestLeaderTest {
     @ParameterizedTest
     @CsvSource({"0", "1"})
     void itsSuccessorIsTheFollowerThatDoesNotStall(int index) {
-        SimulatedServer calm = stores.stream().filter(store -> store != first).toList().get(index);
+        SimulatedServer calm =
+                stores.stream().filter(store -> store != first).toList().get(index);
         story.passMillis(6_000);
 
         stutter(3_000, new Dice(1), store -> store == calm ? 0 : 50);
@@ -139,7 +140,11 @@ class BestLeaderTest {
     }
 
     private int term() {
-        return new Operator(story).awaitStatus(ClusterStatus::settled).groups().get(1).term();
+        return new Operator(story)
+                .awaitStatus(ClusterStatus::settled)
+                .groups()
+                .get(1)
+                .term();
     }
 
     @Test
