@@ -9,7 +9,7 @@ export const TUNING = {
   staleViewMs: 1000,
   /** How long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
   slowQueueMs: 500,
-  /** How long, beyond a few round trips, later calls wait for one that is fetching what its blind writes replace. */
+  /** How long, beyond a few round trips, later calls wait for one that is fetching or in doubt, before they check that it is stuck. */
   lateGlimpseMs: 250,
   /** How long the cluster may be slow before that is believed to be its capacity. */
   slowSpellMs: 6500,

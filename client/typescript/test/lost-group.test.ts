@@ -3,7 +3,7 @@ import { ShareNotOpenError, ShareUnavailableError, type Transaction } from '../s
 import { Writer } from '../src/kernel/writer.js';
 import { writeId } from '../src/wire/id.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
-import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+import { doubtOn, endDoubt, putSlot, ScriptedGateway, SOME_ID } from './support/scripted-gateway.js';
 
 const [YARD, SHIP] = [1, 2];
 const REOPEN = 2;
@@ -238,6 +238,68 @@ test('so do an add and a later set of its counter', async () => {
   expect(inOrderSent(gateway, ids)).toEqual([ids[0]]);
   await gateway.commit(ids[0], 101);
   expect(inOrderSent(gateway, ids)).toEqual(ids);
+});
+
+// journal/bugs/a-stale-fetch-lets-a-write-overtake.md
+const CUT_SHORT = ['fetch', 'doubt', 'exception'] as const;
+
+/** Starts two writes of a note. The first reads something that cuts its run short, until `goOn` is called. */
+async function twoNotes(cause: (typeof CUT_SHORT)[number]) {
+  const { gateway, hawser, yard } = await start();
+  const finding = hawser.remote('bills');
+  await gateway.fetchedNothing(2, 3);
+  const [bills, notes] = [(await finding).map('bills'), hawser.snapshot().share('yard').map('notes')];
+  if (cause === 'doubt') await gateway.entry(YARD, 250, doubtOn('a'));
+  await gateway.endFrame(300);
+  const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
+  const read = (tx: Transaction) => (cause === 'fetch' ? bills.has(tx, 'a') : yard.require(tx, 'a'));
+  void hawser.tryTransact((tx) => (read(tx), notes.put(tx, 'a', 'first')), { id: ids[0] });
+  void hawser.tryTransact((tx) => notes.put(tx, 'a', 'second'), { id: ids[1] });
+  const goOn = async () => {
+    if (cause === 'fetch') return gateway.fetchedNothing(GLIMPSE, 3);
+    await gateway.entry(YARD, 350, ...(cause === 'doubt' ? [endDoubt] : []), putSlot('a', 'box'));
+    await gateway.endFrame(400);
+    if (cause !== 'exception') return;
+    await gateway.deny(ids[0], 'a', 7);
+    await gateway.grant(ids[0], 7);
+  };
+  const sentTexts = () => ['first', 'second'].filter((text) => Buffer.concat(gateway.packets).includes(text));
+  return { gateway, ids, goOn, sentTexts };
+}
+
+test.for(CUT_SHORT)('a call whose first run is cut short (%s) is not overtaken', async (cause) => {
+  const { gateway, ids, goOn, sentTexts } = await twoNotes(cause);
+
+  await vi.advanceTimersByTimeAsync(200);
+  await goOn();
+  await vi.advanceTimersByTimeAsync(50);
+
+  expect(sentTexts()).toEqual(['first']);
+  await gateway.commit(ids[0], 401, cause === 'exception' ? 2 : 1);
+  expect(sentTexts()).toEqual(['first', 'second']);
+});
+
+test.for(CUT_SHORT)('but one that stays stuck (%s) lets later writes pass', async (cause) => {
+  const { gateway, sentTexts } = await twoNotes(cause);
+
+  await vi.advanceTimersByTimeAsync(300);
+  if (cause === 'fetch') await gateway.fetchedNothing(GLIMPSE + 1, 3);
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(sentTexts()).toEqual(['second']);
+});
+
+test("a call under another connection's id keeps its place while the id is adopted", async () => {
+  const { gateway, hawser } = await start();
+  const [notes, id] = [hawser.snapshot().share('yard').map('notes'), hawser.newTransactionId()];
+
+  void hawser.tryTransact((tx) => notes.put(tx, 'a', 'first'), { id: SOME_ID });
+  void hawser.tryTransact((tx) => notes.put(tx, 'a', 'second'), { id });
+  await vi.advanceTimersByTimeAsync(200);
+  expect(inOrderSent(gateway, [id])).toEqual([]);
+
+  await vi.advanceTimersByTimeAsync(400);
+  expect(inOrderSent(gateway, [id])).toEqual([id]);
 });
 
 test('a search of the history asks for no list of shares, which would need the directory', async () => {

@@ -33,6 +33,21 @@ An update marks its entry as commuting, and each field that it sets as overwritt
 - If the last call fails, the entry ends as one of the wave before it, and not surely as the last of those.
 - Appends and the moves in a list are not ordered.
 
+## Runs that are cut short
+
+At first, later calls waited only for a call's first run, however that ended. [That let them pass](../../bugs/a-stale-fetch-lets-a-write-overtake.md) a call that a fetch, a doubt or an exception had stopped before its writes.
+
+| Option | Verdict |
+|---|---|
+| Take a place at the entry that stopped the run | It is kept, as it needs no limit of time. By itself it left 53 of 144 bursts wrong in Java and 92 of 100 in TypeScript, where the body read one entry and wrote another |
+| Wait for the first whole run without a limit | One doubt or lost group would stop a connection's writes to all shares, against promise 35 |
+| Let later calls pass, and abort the earlier one if it then writes their entry | It would free the promise of time. But calls that wait for one doubt resume side by side, and would abort each other although each could commit. It was not built |
+| **Wait for the first whole run, as for a slow body** | Chosen. It is one rule for every way in which a run can stop |
+
+Java waits for about 250 ms. TypeScript has no slow bodies beside which others could run, and uses the patience of its glimpses: 250 ms and four round trips, then a question to the leaders that it fetches from, and the same time again. It goes on waiting while those leaders are merely silent.
+
+So a doubt that lasts for seconds still lets later writes of other entries pass, and each call that it stops delays the writes behind it once by that limit. In Java such a waiting write takes no room among the calls in flight, or a doubt would lower the throughput of the whole process.
+
 ## Measured
 
 `hawser bench moves --scale 0.05` and `storm --writers 100` ran in turn with and without the order, for 6 s each, with one server. Server and client shared four cores of a machine whose load changed between the pairs, so only the figures of one row compare.

@@ -5,7 +5,7 @@ import type { Draft } from './draft.js';
 import { splitKey } from '../values/collection-keys.js';
 import type { Marks, Mode } from './write-order.js';
 
-/** Returns what a run writes. One that has ended to fetch an entry, or the first of a collection, may be about to write there too. */
+/** Returns what a run writes. One that a doubt or a fetch has stopped at an entry, or at the first of a collection, may be about to write there too. */
 export function marksOf(draft: Draft): Marks {
   const marks: Marks = new Map();
   const mark = (name: string, mode: Mode) => marks.set(name, (marks.get(name) ?? mode) === mode ? mode : 'alone');
@@ -36,6 +36,8 @@ export function marksOf(draft: Draft): Marks {
     const { from } = need.selection;
     marks.set(needsSample ? collectionOf(base.name, from) : `${base.name}*${from}`, 'alone');
   }
+  const { inDoubt } = draft;
+  if (inDoubt) marks.set(`${inDoubt.base.name}*${inDoubt.doubtful}`, 'alone');
   return marks;
 }
 

@@ -48,8 +48,8 @@ interface Line {
  * sent. The others wait until the wave has committed or ended. A wave is one call, or any number that commute, or any number whose writes
  * a later call in the line overwrites anyway. So a backlog of blind writes takes two round trips, however long it is.
  *
- * A call also waits for the first runs of earlier calls, whose writes are unknown until then. It waits only for earlier calls, and holds
- * nothing else meanwhile, so there is no deadlock.
+ * A call also waits for the first whole runs of earlier calls, whose writes are unknown until then. It waits only for earlier calls, and
+ * holds nothing else meanwhile, so there is no deadlock.
  */
 export class WriteOrder {
   readonly #lines = new Map<string, Line>();
@@ -70,7 +70,7 @@ export class WriteOrder {
   /** Tells whether the call may be sent. If not, it is told when that may have changed. */
   isClear(place: Place): boolean {
     if (place.marks.size === 0) return true;
-    if (this.#firstUnrun > place.number) return place.linesAwaited === 0;
+    if (this.#firstUnrun >= place.number) return place.linesAwaited === 0;
     this.#awaitingRuns.add(place);
     return false;
   }
@@ -88,6 +88,12 @@ export class WriteOrder {
 
   /** Takes what the call is now known to write. It keeps its place in the lines that it was in. */
   declare(place: Place, marks: Marks = new Map(), commitTime = 0): void {
+    this.mark(place, marks, commitTime);
+    this.stopAwaitingRunOf(place);
+  }
+
+  /** Takes what the call may write, which need not be all. */
+  mark(place: Place, marks: Marks, commitTime = 0): void {
     const former = place.marks;
     place.marks = marks;
     for (const [name, mode] of former) {
@@ -99,6 +105,14 @@ export class WriteOrder {
     for (const [name, mode] of marks) if (former.get(name) !== mode) this.#insert(place, name, mode);
     for (const name of new Set([...former.keys(), ...marks.keys()])) this.#advance(name, commitTime);
     this.#awaitingRuns.delete(place);
+  }
+
+  awaitsRunOf(place: Place): boolean {
+    return this.#unrun.has(place);
+  }
+
+  /** Lets later calls pass it, except at its marks. */
+  stopAwaitingRunOf(place: Place): void {
     if (!this.#unrun.delete(place)) return;
     for (const waiting of this.#awaitingRuns) {
       if (waiting.number > this.#firstUnrun) continue;

@@ -2,9 +2,12 @@ package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -83,6 +86,80 @@ class WriteOrderTest extends ClientStory {
         assertThat(sent()).containsExactly("all");
         commitAll();
         assertThat(sent()).containsExactlyInAnyOrderElementsOf(keys);
+    }
+
+    @Test
+    void aCallThatABriefDoubtStopsIsNotOvertaken() {
+        startBehindADoubt("note");
+        start("note", "second");
+        loop.passMillis(100);
+        assertThat(sent()).isEmpty();
+
+        endDoubt();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aLongDoubtHoldsUpOnlyTheWritersOfItsEntry() {
+        startBehindADoubt("slot");
+        start("slot", "second");
+        start("other", "x");
+        loop.passMillis(1_000);
+        assertThat(sent()).containsExactly("x");
+
+        endDoubt();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aCallThatThrowsOnAStaleReadIsNotOvertaken() {
+        var unused = client.runAsync(TransactionOptions.labelled("first"), tx -> {
+            if (read(tx, "yard", "slot").equals("full")) {
+                throw new IllegalStateException("the slot is taken");
+            }
+            write(tx, "yard", "note", "first");
+        });
+        start("note", "second");
+        assertThat(sent()).containsExactly("first");
+
+        gateway.send(entry(YARD, ++time, foreign(1), put("slot", "empty")), end(time));
+        Attempt lost = inFlight.remove(0);
+        deny(lost, Denial.Reason.CONFLICT, 7);
+        gateway.send(new ToProcess.TurnGranted(lost.id(), 1, 7, 1_000_000));
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aCallUnderAnotherConnectionsIdIsNotOvertaken() {
+        var options = TransactionOptions.labelled("first").withId(new TransactionId(0, 2, 100));
+        var unused = client.runAsync(options, tx -> write(tx, "yard", "note", "first"));
+        start("note", "second");
+        assertThat(sent()).isEmpty();
+
+        gateway.send(new ToProcess.Adopted(gateway.take(ToGateway.Adopt.class).request()));
+
+        assertSentInTurn("first", "second");
+    }
+
+    private void startBehindADoubt(String key) {
+        gateway.send(entry(YARD, ++time, foreign(1), doubt(foreign(1), "slot")), end(time));
+        var unused = client.runAsync(
+                TransactionOptions.labelled("first"), tx -> write(tx, "yard", key, read(tx, "yard", "slot")));
+    }
+
+    private void endDoubt() {
+        gateway.send(entry(YARD, ++time, foreign(1), settle(foreign(1))), end(time));
+        loop.passMillis(50);
+    }
+
+    private void assertSentInTurn(String... labels) {
+        for (String label : labels) {
+            assertThat(sent()).containsExactly(label);
+            commitAll();
+        }
     }
 
     private void start(String key, String text) {

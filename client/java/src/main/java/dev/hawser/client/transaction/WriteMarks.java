@@ -96,8 +96,8 @@ final class WriteMarks {
         }
     }
 
-    /** Returns these marks and one for an entry that a run is fetching, and so may be about to write. */
-    WriteMarks withFetched(String share, Key key) {
+    /** Returns these marks and one for an entry that a run could not read yet, and may be about to write. */
+    WriteMarks withAwaited(String share, Key key) {
         var more = alsoIn(this);
         more.mark(hashOf(share, key), Mode.ALONE);
         return more;

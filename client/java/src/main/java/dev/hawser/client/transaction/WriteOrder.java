@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * may be sent. The others wait until the wave has committed or ended. A wave is one call, or any number that commute, or any number whose
  * writes a later call in the line overwrites anyway. So a backlog of blind writes takes two round trips, however long it is.
  *
- * <p>What a call writes is known only once its body has run, and bodies run side by side. So a call also waits for the first runs of the
- * calls that its thread has started before it, unless those are slow.
+ * <p>What a call writes is known only once its body has run to its end. Bodies run side by side, and a fetch, a doubt or an exception
+ * can cut a run short. So a call also waits for the first whole runs of the calls that its thread has started before it, unless those are
+ * slow.
  *
  * <p>A call waits only for earlier ones, and holds nothing else meanwhile, so there is no deadlock. Only {@link #begin} may be called off
  * the loop.
@@ -161,12 +162,18 @@ final class WriteOrder {
 
     /** Takes what the call is now known to write. It keeps its place in the lines that it was in. */
     void declare(Place place, WriteMarks marks) {
-        onRunCutShort(place, marks);
+        mark(place, marks);
         stopAwaitingRunOf(place);
     }
 
-    /** Does the same for a run that has not come to all its writes. If it is the first, later calls wait for the next, as for a body. */
-    void onRunCutShort(Place place, WriteMarks marks) {
+    /** Takes a run that has not come to all its writes. The call may be about to write the entry that stopped it, so it takes a place there. */
+    void onRunCutShort(Place place, Draft.@Nullable Entry stoppedAt) {
+        if (stoppedAt != null) {
+            mark(place, place.marks.withAwaited(stoppedAt.share(), stoppedAt.key()));
+        }
+    }
+
+    private void mark(Place place, WriteMarks marks) {
         WriteMarks former = place.marks;
         place.marks = marks;
         for (int slot = former.next(0); slot >= 0; slot = former.next(slot + 1)) {
