@@ -1,13 +1,19 @@
-# A watcher that had been frozen was not told of eight commits
+# A watcher missed the last commits of a deleted share, and got no catch-up
 
-Reports: none. Harm: wrong answer. State: not reproduced.
+Reports: none. Harm: wrong answer. State: fixed.
 
-**Found by** `AuditTest`, in one run of commit 5d02210b7. The machine was overloaded, as a second full run of the tests had only just been ended.
+**Found by** `AuditTest`, in one run of commit 5d02210b7. By its code, release 0.5.0 has the same flaw.
 
-**For users.** In one audit, a Java watcher whose process had been frozen for some seconds was told neither of eight commits nor of a catch-up. The cause is not known, and may lie in the audit's judge.
+**How it showed.** The audit made a client deaf, froze it, and meanwhile wrote to a share and deleted it. The client's watcher was told of the deletion, but neither of eight commits before it nor of a catch-up. A partition of 3 s shows the same in the simulation.
 
-**How it showed.** The audit emptied the disks, made the client `c1` deaf, and then froze it. The judge reported `WATCHED_COMMITS` as broken 8 times in 15,606 told commits, and no other promise. It printed four of them. Each says that `c1` had not heard, by the cluster time 39,693,798, of another process's `VISIT` to share 113, committed between 33,434,545 and 33,835,569. The record was in a temporary folder, and is gone.
+**Cause.** A gateway answers a hello that names a deleted share with a notice, and has none of its commits. The client could not tell that notice from one that follows the last frame. The same held for a share whose copy the hub had given up, for a view that a doubt held back, and for a deletion that the client learnt of by a denial or by its own `delete`.
 
-**Leads.** A `VISIT` works in a share that the audit deletes under it. The judge's `keptUpWithDeletions` decides whether a watcher is owed the last commits of a deleted share, so begin there, with a share that is deleted while its watcher is frozen. Since 0.5.0, the code of frames has changed by the removal of `WideDoubts`, and that of watchers by five lines in `Recording`. We do not know whether 0.5.0 has the flaw.
+We suspected the judge, which excused a watcher that had not "kept up", and here misjudged that. But promise 36 has no such exception. The judge had only hidden the bug in other runs.
 
-**Test.** `AuditTest` is unchanged, and passed in the earlier full runs.
+**Fix.** The notice has an optional time after all the shares' commits. The deletion is a catch-up unless the client's view holds the shares and has reached that time. The judge has lost its excuse, and demands even the commits that the watcher's view never reached. `AuditTest` keeps its record when it fails.
+
+**Other options.** To deliver the missing commits, a gateway would have to read them from the history, which need not have them. A flag in place of the time would miss the view that is held back in the client.
+
+**Cost.** Until the cluster has reached version 11, no notice has a time, so every deletion is a catch-up. It comes in a call of its own, and takes no commit's place. Clients of 0.5.0 keep the flaw. TypeScript's watchers are never told of commits, and need no change.
+
+**Test.** `DeletedShareTest.aWatcherThatWasAwayGetsTheLastCommitOrACatchUp` and `aWatcherThatKeepsUpGetsNoCatchUpAtADeletion`, `WatchersTest.aDeletionIsACatchUpUnlessTheViewHasReachedIt`, and `DoctoredRecordTest.aWatcherWhoseViewNeverReachedThoseCommitsGetsACatchUp` for the judge.

@@ -231,6 +231,7 @@ const toProcess: ToProcess[] = [
   { kind: 'done', request: 9 },
   { kind: 'ticket', request: 9, ticket: Uint8Array.of(1, 2) },
   { kind: 'deleted', shares: [7, 300] },
+  { kind: 'deleted', shares: [7], through: 300 },
   { kind: 'shareNames', request: 2, names: ['yard/A', 'Å'] },
   {
     kind: 'consumers',

@@ -25,7 +25,7 @@ An open already waits for the feed to pass a fresh round, so it cannot succeed o
 The directory is believed only when it lacks the id, which is final.
 
 **The notice follows the last commits.** An application writes "departed" and deletes the share a few milliseconds later, which is well within a beat. So the gateway sends `Deleted` after the frame that reaches the
-deletion, and both clients give a watcher the view from just before it in a call of its own.
+deletion, and both clients give a watcher the view from just before it in a call of its own. The notice has the deletion's time, and [a Java watcher gets a catch-up](../../bugs/a-frozen-watcher-missed-commits.md) if its view had not reached that.
 
 **References hold a generation.** The id would have done within one cluster, but a restore gives new ids, and every stored reference would have changed its bytes. The generation is the number of deletions before the share was created,
 plus the cluster's start time, so that a restored cluster begins above all in its backup. It is 0 and left out until the first deletion, so references from 0.2.0 keep their bytes and their equality. Backups carry it (format 2).

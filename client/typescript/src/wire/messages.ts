@@ -496,7 +496,7 @@ export type ToProcess =
   | { kind: 'fallbacks'; gateways: string[] }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
-  | { kind: 'deleted'; shares: number[] }
+  | { kind: 'deleted'; shares: number[]; through?: number }
   | { kind: 'moved'; share: number; group: number }
   | { kind: 'bookmarks'; bookmarks: values.SignedBookmark[] }
   | { kind: 'progress'; keysLeft: number; point: values.ResumePoint }
@@ -578,7 +578,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 32:
       return { kind: 'done', request: input.varint() };
     case 33:
-      return { kind: 'deleted', shares: input.list((input) => input.varint()) };
+      return { kind: 'deleted', shares: input.list((input) => input.varint()), through: optionals.get(optional, 1, (input) => input.varint()) };
     case 34:
       return { kind: 'moved', share: input.varint(), group: input.varint() };
     case 40:

@@ -23,7 +23,7 @@ public interface Changes extends ChangeSet {
 
     /**
      * Returns the names of the shares that {@link #before} has, if only as unavailable, and that have been deleted since. Their objects
-     * are not among the changes. A watcher that keeps up has had their last commits in an earlier call.
+     * are not among the changes. The watcher has had their last commits in an earlier call, unless this is a catch-up.
      */
     List<String> deletedShares();
 

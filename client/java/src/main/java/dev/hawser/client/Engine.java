@@ -253,7 +253,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         } else if (message instanceof ToProcess.ClosedShares closed) {
             requests.onReply(closed.request(), closed);
         } else if (message instanceof ToProcess.Deleted deleted) {
-            views.onDeleted(deleted.shares());
+            views.onDeleted(deleted.shares(), deleted.through());
         } else if (message instanceof ToProcess.Consumers consumers) {
             requests.onReply(consumers.request(), consumers);
         } else if (message instanceof ToProcess.Present present) {
@@ -377,8 +377,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     }
 
     @Override
-    public void onSharesDeleted() {
-        watchers.onSharesDeleted(views.latest());
+    public void onSharesDeleted(boolean mayLackCommits) {
+        watchers.onSharesDeleted(views.latest(), mayLackCommits);
         onShareClosed();
     }
 }

@@ -214,7 +214,7 @@ final class Questions {
         }
         return order(call, number -> new ToGateway.Delete(number, share), ToProcess.Done.class)
                 .thenApply(done -> {
-                    views.onDeleted(List.of(share));
+                    views.onDeleted(List.of(share), 0);
                     return true;
                 })
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(

@@ -508,7 +508,7 @@ class OutcomesTest extends ClientStory {
         Attempt attempt = submitted();
         reconnect();
         gateway.send(
-                new ToProcess.Deleted(List.of(YARD)),
+                new ToProcess.Deleted(List.of(YARD), 0),
                 new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.NO_SUCH_SHARE)));
         int request = gateway.take(ToGateway.Resolve.class).request();
 

@@ -88,7 +88,7 @@ class SharesAsideTest extends ClientStory {
     void andThatOneWasDeleted() {
         List<String> shown = watchTheBerthWhileItIsAside();
 
-        gateway.send(new ToProcess.Deleted(List.of(BERTH)));
+        gateway.send(new ToProcess.Deleted(List.of(BERTH), 0));
 
         assertThat(shown).containsExactly("empty", "unavailable", "not open");
     }

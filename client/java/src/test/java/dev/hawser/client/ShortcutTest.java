@@ -374,7 +374,7 @@ class ShortcutTest extends ClientStory {
     void aShortcutWhoseHelloNamedADeletedShareIsClosed() {
         assertThat(leader.isLinked()).isTrue();
 
-        leader.send(new ToProcess.Deleted(List.of(YARD)));
+        leader.send(new ToProcess.Deleted(List.of(YARD), 0));
 
         assertThat(leader.isLinked()).isFalse();
     }
@@ -468,7 +468,7 @@ class ShortcutTest extends ClientStory {
     void aMainSessionHearsOfAShortcutsBookmarkAheadOfAnAttemptAndMayThenEnterAnotherEra() {
         gateway.send(bookmark(7, 90), berthThrough(110));
         leader.send(bookmark(7, 100), add(YARD, 102), end(102));
-        leader.send(new ToProcess.Deleted(List.of(YARD)));
+        leader.send(new ToProcess.Deleted(List.of(YARD), 0));
 
         rewriteSlot("!");
         assertThat(gateway.take(ToGateway.Bookmarks.class).bookmarks())

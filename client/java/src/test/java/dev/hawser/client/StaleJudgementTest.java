@@ -147,7 +147,7 @@ class StaleJudgementTest extends ClientStory {
         gateway.send(
                 entry(YARD, 101, foreign(1), put("slot", "empty")),
                 end(101),
-                new ToProcess.Deleted(List.of(BERTH)),
+                new ToProcess.Deleted(List.of(BERTH), 0),
                 new ToProcess.Refused(refused.id(), 1, problem(Problem.Code.NO_SUCH_SHARE)));
     }
 

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WatchersTest extends ClientStory {
     private final Deque<Runnable> watcherThread = new ArrayDeque<>();
@@ -44,9 +46,9 @@ class WatchersTest extends ClientStory {
 
     @Test
     void aBusyWatcherHearsTheLastCommitsOfEachShareThatIsDeleted() {
-        gateway.send(new ToProcess.Deleted(List.of(YARD)), end(101));
+        gateway.send(new ToProcess.Deleted(List.of(YARD), 100), end(101));
         gateway.send(entry(BERTH, 102, foreign(8), put("b", "x")), end(102));
-        gateway.send(new ToProcess.Deleted(List.of(BERTH)), end(103));
+        gateway.send(new ToProcess.Deleted(List.of(BERTH), 102), end(103));
 
         runWatcher();
 
@@ -60,7 +62,7 @@ class WatchersTest extends ClientStory {
     @Test
     void aBusyWatcherHearsTheCommitsBetweenACatchUpAndADeletion() {
         gateway.send(entry(BERTH, 101, foreign(8), put("b", "x")), end(101));
-        gateway.send(new ToProcess.Deleted(List.of(YARD)), end(102));
+        gateway.send(new ToProcess.Deleted(List.of(YARD), 101), end(102));
 
         runWatcher();
 
@@ -68,6 +70,21 @@ class WatchersTest extends ClientStory {
                 .flatExtracting(Changes::commits)
                 .extracting(Commit::time)
                 .containsExactly(101L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, false", "101, true", "0, true"})
+    void aDeletionIsACatchUpUnlessTheViewHasReachedIt(long time, boolean isCatchUp) {
+        runWatcher();
+        told.clear();
+        gateway.send(new ToProcess.Deleted(List.of(YARD), time));
+        gateway.send(entry(BERTH, 102, foreign(8), put("b", "x")), end(102));
+
+        runWatcher();
+
+        assertThat(told.get(0).deletedShares()).containsExactly("yard");
+        assertThat(told.get(0).isCatchUp()).isEqualTo(isCatchUp);
+        assertThat(told).flatExtracting(Changes::commits).hasSize(1);
     }
 
     @Test

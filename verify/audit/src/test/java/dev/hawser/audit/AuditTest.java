@@ -17,6 +17,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTest {
@@ -30,7 +31,8 @@ class AuditTest {
             Promise.SLOW_LINK);
 
     @Test
-    void realServersKeepTheirPromisesWhenOneLosesItsDisk(@TempDir Path folder) throws IOException {
+    void realServersKeepTheirPromisesWhenOneLosesItsDisk(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws IOException {
         var settings = new Audit.Settings(
                 1,
                 Duration.ofSeconds(1),
@@ -50,7 +52,9 @@ class AuditTest {
 
         Verdict verdict = Judge.judge(Recorder.readAll(folder));
 
-        assertThat(verdict.broken()).as("%s%n%s", diary, verdict).isSubsetOf(TIMED);
+        assertThat(verdict.broken())
+                .as("%s%n%s%nThe record is kept in %s.", diary, verdict, folder)
+                .isSubsetOf(TIMED);
         assertThat(List.of(
                         Promise.NEVER_LOST,
                         Promise.CATCHES_UP,

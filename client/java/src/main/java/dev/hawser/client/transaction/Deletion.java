@@ -95,7 +95,7 @@ final class Deletion {
         ShareKey target = call.diagnosis.contested();
         calls.unwatchView(call);
         if (target != null && !target.share.isClosed()) {
-            calls.views.onDeleted(List.of(target.share.id()));
+            calls.views.onDeleted(List.of(target.share.id()), 0);
         }
         call.end(
                 call.submission().readsAnOpenShare()

@@ -484,16 +484,23 @@ public final class Views {
         stagedCatchUp = true;
     }
 
-    /** Closes those of the shares that are open, whoever is using them, and tells the watchers. */
-    public void onDeleted(List<Integer> ids) {
+    /**
+     * Closes those of the shares that are open, whoever is using them, and tells the watchers.
+     *
+     * @param time a view that has reached it has had all their commits, or 0 if no such time is known
+     */
+    public void onDeleted(List<Integer> ids, long time) {
         List<LiveShare> deleted =
                 ids.stream().distinct().map(byId::get).filter(Objects::nonNull).toList();
+        View last = latest();
+        boolean mayLackCommits =
+                time == 0 || last.time() < time || !deleted.stream().allMatch(share -> last.holds(share.name));
         for (LiveShare share : deleted) {
             share.handle.identity().markDeleted();
             drop(share);
         }
         if (!deleted.isEmpty()) {
-            listener.onSharesDeleted();
+            listener.onSharesDeleted(mayLackCommits);
         }
     }
 
@@ -652,6 +659,6 @@ public final class Views {
         void onShareClosed();
 
         /** Hears that the latest view has lost shares, and is otherwise the same. */
-        void onSharesDeleted();
+        void onSharesDeleted(boolean mayLackCommits);
     }
 }

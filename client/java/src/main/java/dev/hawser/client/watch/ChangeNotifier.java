@@ -54,14 +54,17 @@ final class ChangeNotifier extends Notifier {
         wake();
     }
 
-    /** Takes a view that differs from the last only in that some shares have been deleted. */
-    void offerDeletion(View view) {
+    /** Takes a view that differs from the last only in that some shares have been deleted. It is a catch-up if no view had their last commits. */
+    void offerDeletion(View view, boolean mayLackCommits) {
         synchronized (this) {
             if (!news.isEmpty() && beforeDeletions.size() < MAX_LOTS) {
                 beforeDeletions.add(news);
                 news = new News();
             } else if (!news.trail.stretches().isEmpty()) {
                 news = new News();
+                news.caughtUp = view;
+            }
+            if (mayLackCommits) {
                 news.caughtUp = view;
             }
             news.add(view, new Trail());

@@ -96,10 +96,10 @@ public final class Watchers {
         startThoseWaiting();
     }
 
-    public void onSharesDeleted(View view) {
+    public void onSharesDeleted(View view, boolean mayLackCommits) {
         queries.onView(view, new Trail());
         for (ChangeNotifier courier : ofChanges) {
-            courier.offerDeletion(view);
+            courier.offerDeletion(view, mayLackCommits);
         }
     }
 

@@ -269,9 +269,11 @@ public sealed interface ToProcess extends Message {
     /**
      * Says that some of the session's shares have been deleted, and that frames go on without them.
      * A shortcut gets it only just after its welcome, and must then be closed.
+     *
+     * @param through a view that has reached this time has had all their commits. It is 0 if the gateway does not know one
      */
     @Kind(33)
-    record Deleted(List<Integer> shares) implements ToProcess {}
+    record Deleted(List<Integer> shares, @OptionalField(1) long through) implements ToProcess {}
 
     /** Says how far in their groups' histories the frames and excerpts that follow may reach. The process names the latest in each hello. */
     @Kind(40)

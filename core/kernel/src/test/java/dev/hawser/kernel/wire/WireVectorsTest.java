@@ -252,7 +252,8 @@ class WireVectorsTest {
         })))));
         messages.put("done", new ToProcess.Done(9));
         messages.put("ticket", new ToProcess.Ticket(9, Slice.of(new byte[] {1, 2})));
-        messages.put("deleted", new ToProcess.Deleted(List.of(7, 300)));
+        messages.put("deleted", new ToProcess.Deleted(List.of(7, 300), 0));
+        messages.put("deletedAtATime", new ToProcess.Deleted(List.of(7), 300));
         messages.put("shareNames", new ToProcess.ShareNames(2, List.of("yard/A", "Å")));
         messages.put(
                 "closedShares",

@@ -19,9 +19,6 @@ final class Watchers {
     /** Half of the time for which a commit must be undecided before it is parked. Only then can it be late. */
     private static final long PARKED_MICROS = 1_000_000;
 
-    /** How long after a deletion its notice may reach a process whose view is fresh. */
-    private static final long NOTICE_NANOS = 250_000_000;
-
     private final History history;
     private final Model model;
     private final Verdict verdict;
@@ -90,8 +87,15 @@ final class Watchers {
             call.commits().forEach(commit -> checkTold(commit, before, call));
             // A share that has become unavailable brings its commits back in a catch-up.
             Set<Integer> heard = new HashSet<>(call.view().shares());
-            if (keptUpWithDeletions(before, call)) {
-                call.deleted().stream().filter(before.shares()::contains).forEach(heard::add);
+            // It is owed a deleted share's last commits even if its view has not reached them.
+            Set<Integer> deleted = new HashSet<>(call.deleted());
+            deleted.retainAll(before.shares());
+            if (!deleted.isEmpty()) {
+                heard.addAll(deleted);
+                commits.tailMap(before.time(), false).values().stream()
+                        .flatMap(List::stream)
+                        .filter(work -> surelyChanges(work, deleted))
+                        .forEach(work -> owed.add(work.id()));
             }
             owed.removeIf(id -> call.catchUp() || told.contains(id) || !surelyChanges(history.work(id), heard));
             if (isToldOfCommits(call)
@@ -109,15 +113,6 @@ final class Watchers {
             }
             checkKeys(before, call);
         }
-    }
-
-    /** Only a watcher that keeps up is promised a deleted share's last commits. One that had two deletions waiting may not have. */
-    private boolean keptUpWithDeletions(Event.Viewed before, Event.Delivered call) {
-        return !call.deleted().isEmpty()
-                && history.deletions.stream()
-                        .filter(deletion -> deletion.toNanos() > before.freshNanos() - NOTICE_NANOS
-                                && deletion.fromNanos() < call.view().toNanos())
-                        .allMatch(deletion -> call.deleted().equals(Set.of(deletion.share())));
     }
 
     private void checkTold(Event.Told commit, Event.Viewed before, Event.Delivered call) {

@@ -215,6 +215,15 @@ class DoctoredRecordTest {
     }
 
     @Test
+    void aWatcherWhoseViewNeverReachedThoseCommitsGetsACatchUp() {
+        for (boolean catchUp : List.of(false, true)) {
+            Story story = watchedShip().commit("a", 3, 10, 20, VISIT).call(6, 10, catchUp, Set.of(0), Set.of(), SHIP);
+
+            assertThat(story.judge().broken().contains(Promise.WATCHED_COMMITS)).isEqualTo(!catchUp);
+        }
+    }
+
+    @Test
     void aBackupMayLackNeitherAConfirmedCommitNorAShareThatWasInUse() {
         Story visited = new Story().commit("a", 3, 10, 20, VISIT).commit("b", 6, 20, 30, VISIT);
 

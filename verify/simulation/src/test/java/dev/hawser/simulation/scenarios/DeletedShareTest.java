@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.hawser.Changes;
 import dev.hawser.InDoubtException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Outcome;
@@ -84,6 +85,50 @@ class DeletedShareTest {
         assertThat(planner.share(CALL).isDeleted()).isTrue();
         assertThat(heard).containsExactly("last");
         assertThat(boxesIn(create(planner)).keys(snapshot())).isEmpty();
+    }
+
+    /** The gateway that the planner comes back to learns of the deletion from the directory, and has none of the share's commits. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 3_000, 15_000})
+    void aWatcherThatWasAwayGetsTheLastCommitOrACatchUp(int awayMillis) {
+        SharedMap<String, String> operators = boxesIn(create(operator));
+        List<Changes> told = watchFromNow();
+        Runnable wake = story.cluster.network().partition(planner.name()::equals, SimulatedServer::isServer);
+        story.await(operator.hawser().runAsync(tx -> operators.put(tx, "last", "loaded")));
+        delete();
+        story.passMillis(awayMillis);
+
+        wake.run();
+        awaitNews();
+        story.passMillis(10);
+
+        assertThat(told).flatExtracting(Changes::deletedShares).containsExactly(CALL);
+        assertThat(told)
+                .anyMatch(changes -> changes.commits().stream()
+                                .anyMatch(commit -> commit.shares().contains(CALL))
+                        || (changes.isCatchUp() && !changes.deletedShares().isEmpty()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWatcherThatKeepsUpGetsNoCatchUpAtADeletion(boolean isOwn) {
+        List<Changes> told = watchFromNow();
+        story.await(load("box"));
+
+        story.await((isOwn ? planner : operator).hawser().deleteAsync(CALL, story.idOf(CALL)));
+        awaitNews();
+        story.passMillis(10);
+
+        assertThat(told).flatExtracting(Changes::deletedShares).containsExactly(CALL);
+        assertThat(told).noneMatch(Changes::isCatchUp);
+    }
+
+    private List<Changes> watchFromNow() {
+        List<Changes> told = new ArrayList<>();
+        planner.hawser().watch(Runnable::run, (snapshot, changes) -> told.add(changes));
+        story.passMillis(10);
+        told.clear();
+        return told;
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.frames;
 
+import dev.hawser.kernel.wire.ToProcess.Deleted;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -27,27 +28,32 @@ final class DeletionNotices {
         this.hurryTo = hurryTo;
     }
 
-    /** Returns the deleted shares of which the process will get nothing more, now that it has the view. */
-    List<Integer> due(long view) {
+    /** Returns the notices for the deleted shares of which the process will get nothing more, now that it has the view. */
+    List<Deleted> due(long view) {
         long count = hub.deletionCount();
         if (count == settledCount) {
             return List.of();
         }
         settledCount = count;
-        List<Integer> due =
+        List<Integer> givenUp =
                 new ArrayList<>(aside.idsOf(share -> share.tap().latest().isDeleted()));
+        List<Integer> complete = new ArrayList<>();
+        long time = 0;
         for (OpenShare share : open.shares()) {
             ShareTap tap = share.tap().latest();
             if (!tap.isDeleted()) {
                 continue;
             }
-            if (view >= tap.deletedAt() || tap.window() == null) {
-                due.add(share.id());
+            if (tap.deletedAt() == 0 || tap.window() == null) {
+                givenUp.add(share.id());
+            } else if (view >= tap.deletedAt()) {
+                complete.add(share.id());
+                time = Math.max(time, tap.deletedAt());
             } else {
                 settledCount = -1;
                 hurryTo.accept(tap.deletedAt());
             }
         }
-        return due;
+        return List.of(new Deleted(complete, time), new Deleted(givenUp, 0));
     }
 }

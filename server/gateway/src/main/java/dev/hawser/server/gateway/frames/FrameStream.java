@@ -246,9 +246,9 @@ public final class FrameStream {
     }
 
     /** A shortcut keeps a deleted share, as its frames speak for all the shares of its hello. */
-    private void tellOfDeletions() {
+    public void tellOfDeletions() {
         if (watches && !writer.isUnderWay()) {
-            drop(deletions.due(view));
+            deletions.due(view).forEach(this::drop);
         }
     }
 
@@ -256,13 +256,13 @@ public final class FrameStream {
     public void tellOfDeleted(List<Integer> named, List<ShareEntry> found) {
         var deleted = new TreeSet<>(named);
         found.forEach(share -> deleted.remove(share.id()));
-        drop(List.copyOf(deleted));
+        drop(new ToProcess.Deleted(List.copyOf(deleted), 0));
     }
 
-    private void drop(List<Integer> deleted) {
-        if (!deleted.isEmpty()) {
-            deleted.forEach(this::closeShare);
-            outlet.send(new ToProcess.Deleted(deleted));
+    private void drop(ToProcess.Deleted notice) {
+        if (!notice.shares().isEmpty()) {
+            notice.shares().forEach(this::closeShare);
+            outlet.send(notice);
         }
     }
 

@@ -143,7 +143,7 @@ public final class ShareTap {
         return deletedAt != GroupProgress.UNKNOWN;
     }
 
-    /** Returns a time after all the entries that the hub has of a deleted share. */
+    /** Returns a time after all the entries of a deleted share, or 0 if its last entries will not come. */
     public long deletedAt() {
         return deletedAt;
     }

@@ -449,7 +449,10 @@ final class Requests {
                 reply.run();
             } else {
                 // The process drops its copy at the answer, and should have had the share's last commits by then.
-                frames.afterFrame(services.routes().clock().now(), reply);
+                frames.afterFrame(services.routes().clock().now(), () -> {
+                    frames.tellOfDeletions();
+                    reply.run();
+                });
             }
         });
         if (delete.share() == 0) {
