@@ -170,7 +170,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A fetch sees half of a commit after a change of leader](a-former-leader-tears-a-fetch.md) | none | wrong answer | fixed |
-| [A watcher that had been frozen was not told of eight commits](a-frozen-watcher-missed-commits.md) | none | wrong answer | not reproduced |
+| [A watcher missed the last commits of a deleted share, and got no catch-up](a-frozen-watcher-missed-commits.md) | none | wrong answer | fixed |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
 | [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
@@ -230,7 +230,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
 | [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
 | [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | fixed |
-| [A call whose first fetch is stale is overtaken by later writes](a-stale-fetch-lets-a-write-overtake.md) | a tester | wrong answer | open, without a test |
+| [A call whose first run was cut short was overtaken by later writes](a-stale-fetch-lets-a-write-overtake.md) | a tester | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
 | [A stale read is reported as a failed guard](a-stale-read-passes-for-a-failed-guard.md) | C1 P3 | wrong answer | fixed |
