@@ -50,7 +50,7 @@ The last step mattered because a slow leader steps down with a batch in flight, 
 
 ## Two harsh seeds that failed
 
-Of 247 further harsh seeds, two failed shortly before commit 8756945f8. Neither broke an invariant, and both had the shipped sizes. In both the product keeps its promises and the judge demands more. The judges are unchanged, so both seeds still fail.
+Of 247 further harsh seeds, two failed shortly before commit 8756945f8. Neither broke an invariant, and both had the shipped sizes. We blamed the judges for both. A second reader [agreed for the first](../../changed-tests/a-gap-that-a-recovery-names.md), and [mended the product for the second](../../bugs/a-put-off-feed-falls-off-the-tail.md).
 
 - **1000001086, a gap in the history after a recovery.** A group of one replica moved to a new server by a checkpoint. Faults lost the answer to that server's first request for the history, and cut off its second, so the move had not ended. The operator did not seal the old server, and emptied its disk, which had the only copy. The report named that server and the exact time from which the history is whole, and readers are told of the gap. With all folders sealed, the seed passes. `Disaster` demands a whole history whenever no commit is lost. It should demand one from `LeftHistory.wholeAfter` on, and news of the gap before that. A scripted story of this found [a report that was silent](../../bugs/a-recovery-says-that-nothing-is-lost-without-any-history.md).
 - **1000001099, fairness in a storm.** One transaction was overtaken by 27 commits of five processes, and committed after 42 ms. We first blamed a change of gateway, but that came after the wait. The seed's shape draws a feed tail of 512 bytes, which holds about four steps, and chunks of 65 bytes. The leader feeds a gateway at which nobody waits only every 4 to 8 ms, so this one fell off the tail four times and began its copy of the share again each time. The turn was ready after 9 ms, but its grant waited 29 ms for a frame, and its lease ran out meanwhile. The transaction kept its rank and won its next turn. With the shipped tail of 8 MiB from the start of the storm, the seed passes. `Storm` counts overtakers as if every gateway could keep up. The tail, its draw and the judge are those of 0.5.0.

@@ -19,7 +19,7 @@ The group is **paced** while two thirds of the writing processes make at most fo
 2. **Votes travel behind their entries** (`VoteRoutes`). The leader sends the follower each lane's votes as one block of bytes (`PassOn`), which the follower passes on once it has fed their index.
    In a paced group they go with the next batch, from which the follower learns of the commit. Otherwise the commit is announced at once.
 3. **In a paced group, lanes send every 4 ms** (`Gathering`) **and batches are 2 ms apart.** 64 attempts, or 256 commands, go at once. An attempt with a turn waits for neither clock, nor does one that only reads. A grant has the follower feed its gateway at once.
-4. **A hub at which nobody waits is fed every 4 to 8 ms,** at any load (`Feeds`). A vote, a grant or the leader's answer to a round or a `Want` brings the feed with it.
+4. **A hub at which nobody waits is fed every 4 to 8 ms,** at any load (`Feeds`), and at once if half of the tail waits for it. A vote, a grant or the leader's answer to a round or a `Want` brings the feed with it.
 5. **One group pledges nothing.** Its feed has the logged closed times, and a `Want` above them gets a batch.
 
 | Trap | How it is met | Story in `FollowersFeedTest` |

@@ -1,6 +1,7 @@
 package dev.hawser.simulation.acts;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.recovery.LeftHistory;
 import dev.hawser.server.recovery.Losses;
 import dev.hawser.server.recovery.Rebuild;
 import dev.hawser.simulation.cluster.Shape;
@@ -75,12 +76,17 @@ public final class Disaster {
             crowd.stop();
             crowd.clients().forEach(client -> client.process().kill());
         }
+        LeftHistory left = rebuild.historyLeftBy(
+                servers.stream().map(SimulatedServer::member).toList());
         recovery.install(rebuild, servers);
         if (losses.isEmpty()) {
             timeline.runFor(dice.scaled(Micros.ofMillis(500), Micros.ofSeconds(4)));
             crowd.stop();
             new Recovery(stage).play(crowd.clients());
             churn.check();
+            if (!left.isEmpty() && !isMinorityLost) {
+                feed.allowGapThrough(left.wholeAfter());
+            }
             feed.judge(stage.audit());
             stage.audit().judge();
         } else {

@@ -21,14 +21,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +36,14 @@ import org.jspecify.annotations.Nullable;
 public final class FeedAudit {
     private static final long CATCH_UP_MICROS = Micros.ofSeconds(30);
 
-    private record Cell(String share, String collection, FeedChange.Kind kind, String key) {}
-
     private final SimulatedCluster cluster;
     private final Dice dice;
     private final NavigableMap<String, FeedCommit> byPosition = new TreeMap<>();
-    private final Map<Cell, String> mirror = new LinkedHashMap<>();
+    private FeedMirror mirror = new FeedMirror(true);
+
+    /** The history is owed only for the commits after this time. */
+    private long wholeAfter;
+
     private @Nullable SimulatedClient client;
     private String acknowledged = "";
     private String reached = "";
@@ -74,6 +72,29 @@ public final class FeedAudit {
         }
     }
 
+    /**
+     * Takes a recovery's report that the history is whole only after this time. If it does have a gap beyond what has been read, that must
+     * end by then, and a reader must be told of it. The judge then starts afresh behind the gap.
+     */
+    public void allowGapThrough(long time) {
+        SimulatedClient run = cluster.newClient(0);
+        String oldest = cluster.await(
+                        run.hawser().feeds().openOrCreate("oldest", "*", Feed.Start.OLDEST),
+                        CATCH_UP_MICROS,
+                        "the feed opens")
+                .position();
+        if (timeOf(oldest) > 0 && oldest.compareTo(reached) > 0) {
+            Violation.require(
+                    timeOf(oldest) <= time,
+                    () -> "the history is whole only after " + oldest + ", but the recovery said " + time);
+            requireNewsOfALoss();
+            byPosition.clear();
+            mirror = new FeedMirror(false);
+            reached = oldest;
+            wholeAfter = timeOf(oldest);
+        }
+    }
+
     /** Reads all of the history under a new name, in a cluster that is well and quiet, and judges it. It returns the commits. */
     public List<FeedCommit> judge(Audit audit) {
         cluster.await(audit.rivalries()::areOver, CATCH_UP_MICROS, () -> "the transactions of rivals end");
@@ -98,14 +119,12 @@ public final class FeedAudit {
                 opened.isEmpty() || snapshot.time() >= readThrough,
                 () -> "the shares open at " + snapshot.time() + ", though the feed had a commit at " + readThrough);
         cluster.await(() -> timeOf(reached) > snapshot.time(), CATCH_UP_MICROS, () -> "the feed passes the snapshot");
-        Map<Cell, String> then = new LinkedHashMap<>();
+        var then = new FeedMirror(mirror.isFromTheStart);
         byPosition.values().stream()
                 .filter(commit -> commit.time() <= snapshot.time())
-                .forEach(commit -> apply(commit, then));
-        opened.forEach(share -> compare(share, snapshot, then));
-        Violation.require(
-                mirror.keySet().stream().allMatch(cell -> shares.contains(cell.share)),
-                () -> "the feed lacks the deletion of a share");
+                .forEach(then::apply);
+        opened.forEach(share -> then.compare(share, snapshot));
+        Violation.require(shares.containsAll(mirror.shares()), () -> "the feed lacks the deletion of a share");
         stop();
         return List.copyOf(byPosition.values());
     }
@@ -203,7 +222,7 @@ public final class FeedAudit {
             requireNoneSkipped(previous, position, false);
             if (position.compareTo(reached) > 0) {
                 byPosition.put(position, commit);
-                apply(commit, mirror);
+                mirror.apply(commit);
             } else {
                 FeedCommit first = byPosition.get(position);
                 Violation.require(
@@ -231,21 +250,9 @@ public final class FeedAudit {
         return HexFormat.fromHexDigitsToLong(position, start, start + 2 * Long.BYTES);
     }
 
-    private static void apply(FeedCommit commit, Map<Cell, String> mirror) {
-        for (FeedChange change : commit.changes()) {
-            var cell = new Cell(change.share(), change.collection(), change.kind(), change.key());
-            String held = change.kind() == FeedChange.Kind.COUNTER ? mirror.getOrDefault(cell, "0") : mirror.get(cell);
-            Violation.require(
-                    Objects.equals(held, change.beforeJson()),
-                    () -> commit + " changes " + change + ", but the feed had left " + held);
-            mirror.compute(cell, (unused, before) -> change.afterJson());
-        }
-        commit.deletedShares().forEach(share -> mirror.keySet().removeIf(cell -> cell.share.equals(share)));
-    }
-
-    private static void check(Job job, @Nullable FeedCommit commit) {
+    private void check(Job job, @Nullable FeedCommit commit) {
         if (commit == null) {
-            Violation.require(job.fate() != Fate.COMMITTED || !job.appends(), () -> "the feed lacks " + job);
+            Violation.require(job.fate() != Fate.COMMITTED || !job.appends() || job.time() <= wholeAfter, () -> "the feed lacks " + job);
             return;
         }
         Violation.require(
@@ -264,22 +271,5 @@ public final class FeedAudit {
                     () -> job + " appended " + job.appended() + " at " + job.time() + ", but the feed has "
                             + describe(commit));
         }
-    }
-
-    private static void compare(Share share, Snapshot snapshot, Map<Cell, String> mirror) {
-        Set<String> held = new TreeSet<>();
-        for (String collection : share.inspector().collections(snapshot)) {
-            share.inspector()
-                    .items(snapshot, collection)
-                    .forEach(item -> held.add(collection + "/" + item.key() + "=" + item.json()));
-        }
-        Set<String> mirrored = new TreeSet<>();
-        mirror.forEach((cell, json) -> {
-            if (cell.share.equals(share.name()) && cell.kind != FeedChange.Kind.LIST_ORDER) {
-                mirrored.add(cell.collection + "/" + cell.key + "=" + json);
-            }
-        });
-        Violation.require(
-                held.equals(mirrored), () -> share.name() + " holds " + held + ", but its feed adds up to " + mirrored);
     }
 }

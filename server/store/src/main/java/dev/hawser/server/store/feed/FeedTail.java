@@ -112,6 +112,10 @@ public final class FeedTail {
         return bytesFrom(placeAfter(index));
     }
 
+    boolean isHalfFilledAfter(long index) {
+        return bytesAfter(index) > limitBytes / 2;
+    }
+
     /** The oldest step is not counted, so one huge commit does not push hubs off the tail. */
     private boolean exceeds(int bytes) {
         return bytesFrom(first + 1) > bytes;

@@ -108,6 +108,7 @@ public final class Feeds {
     public void onApplied(boolean isAnotherDue) {
         if (isAnotherDue || context.isSoleGroup()) {
             hurry(context.courier().self());
+            feedThoseNearTheTailsEnd();
         } else {
             send(receivers.values());
         }
@@ -134,6 +135,15 @@ public final class Feeds {
         if (receiver != null && receiver.sentIndex < state.index()) {
             receiver.wasHurried = true;
             send(receiver, pledge.get());
+        }
+    }
+
+    /** A hub whose steps were put off until they had left the tail would have to copy all its shares again. */
+    private void feedThoseNearTheTailsEnd() {
+        for (Receiver receiver : receivers.values()) {
+            if (tail.isHalfFilledAfter(receiver.sentIndex)) {
+                send(receiver, pledge.get());
+            }
         }
     }
 
