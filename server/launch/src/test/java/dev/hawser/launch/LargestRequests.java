@@ -17,6 +17,10 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.SignedBookmark;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Acknowledge;
 import dev.hawser.kernel.wire.ToGateway.Admin;
@@ -168,6 +172,7 @@ final class LargestRequests {
                         ToProcess.Hits.class,
                         ask -> new Find(ask.number, "vessels", Slice.of(Values.ofString("v".repeat(1_000_000))))),
                 new Row(2, ToProcess.Committed.class, LargestRequests::submit),
+                new Row(2, ToProcess.Committed.class, LargestRequests::submitWithKnownFields),
                 new Row(100, ToProcess.Resolved.class, ask -> new Resolve(ask.number, ask.id)),
                 new Row(100, ToProcess.Adopted.class, ask -> new Adopt(ask.number, ask.id, 1)),
                 new Row(10, ToProcess.AdminReply.class, ask -> new Admin(ask.number, "status", "{}")),
@@ -270,6 +275,16 @@ final class LargestRequests {
         List<Write> adds = many(KEYS.size(), i -> new Change.Add(KEYS.get(i), 1));
         return new Submit(
                 new Attempt(ask.id, 1, 0, ask.time(), 0, List.of(new Part(ask.share, List.of(), List.of(), adds))));
+    }
+
+    /** Each collection has a tree of the largest size. */
+    private static ToGateway submitWithKnownFields(Asking ask) {
+        byte[] tree = new byte[KnownFields.MAX_BYTES];
+        List<Key> maps = many(60, i -> CollectionKey.of("m%02d".formatted(i), CollectionKind.STRING_MAP).prefix());
+        List<Guard> guards = many(maps.size(), i -> new Guard.OnlyKnownFields(maps.get(i), tree));
+        List<Write> deletes = many(maps.size(), i -> new Change.Delete(maps.get(i).plus(new byte[] {'k'})));
+        return new Submit(
+                new Attempt(ask.id, 1, 0, ask.time(), 0, List.of(new Part(ask.share, List.of(), guards, deletes))));
     }
 
     private static ToGateway askTurn(Asking ask) {

@@ -38,6 +38,7 @@ public final class Audit {
     private final Checker checker = new Checker();
     private final Model model = new Model();
     private final Rivalries rivalries = new Rivalries();
+    private final TwoPrograms twoPrograms = new TwoPrograms();
     private final List<Job> jobs = new ArrayList<>();
     private final List<Job> started = new ArrayList<>();
     private final Map<TransactionId, Long> toldTimes = new HashMap<>();
@@ -47,6 +48,15 @@ public final class Audit {
     public Audit(SimulatedCluster cluster, Lists lists) {
         this.cluster = cluster;
         this.lists = lists;
+    }
+
+    TwoPrograms twoPrograms() {
+        return twoPrograms;
+    }
+
+    /** Tells whether the transactions have ended that can outlast the applications that began them. */
+    boolean areRacesOver() {
+        return rivalries.areOver() && twoPrograms.areOver();
     }
 
     Rivalries rivalries() {
@@ -181,6 +191,7 @@ public final class Audit {
         }
         finalState = reads;
         rivalries.check(client, snapshot);
+        twoPrograms.check(client, snapshot);
     }
 
     /** Judges what has been recorded. If some outcomes are still unknown, the model cannot be replayed. */

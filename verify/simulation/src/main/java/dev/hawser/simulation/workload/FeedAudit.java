@@ -97,7 +97,7 @@ public final class FeedAudit {
 
     /** Reads all of the history under a new name, in a cluster that is well and quiet, and judges it. It returns the commits. */
     public List<FeedCommit> judge(Audit audit) {
-        cluster.await(audit.rivalries()::areOver, CATCH_UP_MICROS, () -> "the transactions of rivals end");
+        cluster.await(audit::areRacesOver, CATCH_UP_MICROS, () -> "the transactions of rivals end");
         isLastRun = true;
         isCaughtUp = false;
         SimulatedClient reader = start("judge-" + audit.uniqueValue());
