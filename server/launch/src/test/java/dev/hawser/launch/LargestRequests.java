@@ -12,15 +12,15 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
-import dev.hawser.kernel.values.KeyForm;
-import dev.hawser.kernel.values.Values;
-import dev.hawser.kernel.wire.SignedBookmark;
-import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.KnownFields;
+import dev.hawser.kernel.values.Values;
+import dev.hawser.kernel.wire.SignedBookmark;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToGateway.Acknowledge;
 import dev.hawser.kernel.wire.ToGateway.Admin;
@@ -280,9 +280,13 @@ final class LargestRequests {
     /** Each collection has a tree of the largest size. */
     private static ToGateway submitWithKnownFields(Asking ask) {
         byte[] tree = new byte[KnownFields.MAX_BYTES];
-        List<Key> maps = many(60, i -> CollectionKey.of("m%02d".formatted(i), CollectionKind.STRING_MAP).prefix());
+        List<Key> maps = many(
+                60,
+                i -> CollectionKey.of("m%02d".formatted(i), CollectionKind.STRING_MAP)
+                        .prefix());
         List<Guard> guards = many(maps.size(), i -> new Guard.OnlyKnownFields(maps.get(i), tree));
-        List<Write> deletes = many(maps.size(), i -> new Change.Delete(maps.get(i).plus(new byte[] {'k'})));
+        List<Write> deletes =
+                many(maps.size(), i -> new Change.Delete(maps.get(i).plus(new byte[] {'k'})));
         return new Submit(
                 new Attempt(ask.id, 1, 0, ask.time(), 0, List.of(new Part(ask.share, List.of(), guards, deletes))));
     }

@@ -252,7 +252,9 @@ public final class FeedAudit {
 
     private void check(Job job, @Nullable FeedCommit commit) {
         if (commit == null) {
-            Violation.require(job.fate() != Fate.COMMITTED || !job.appends() || job.time() <= wholeAfter, () -> "the feed lacks " + job);
+            Violation.require(
+                    job.fate() != Fate.COMMITTED || !job.appends() || job.time() <= wholeAfter,
+                    () -> "the feed lacks " + job);
             return;
         }
         Violation.require(

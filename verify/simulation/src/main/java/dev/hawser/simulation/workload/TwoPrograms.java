@@ -60,7 +60,9 @@ final class TwoPrograms {
             client.when(client.hawser().runAsync(BRIEF, body), (outcome, failure) -> {
                 busy.remove(client);
                 Violation.require(
-                        failure == null || failure instanceof ShareNotOpenException || String.valueOf(failure).contains("hazard"),
+                        failure == null
+                                || failure instanceof ShareNotOpenException
+                                || String.valueOf(failure).contains("hazard"),
                         () -> "a write of " + client + " failed: " + failure);
                 if (outcome instanceof Outcome.Committed<?> committed) {
                     onCommitted.accept(committed.time());
