@@ -524,6 +524,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A pause of the process lets a Java write overtake an earlier, quick body](a-pause-lets-a-write-overtake-a-quick-body.md) | a tester | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
+| [A leader put off a healthy gateway's feed until it had left the tail](a-put-off-feed-falls-off-the-tail.md) | the simulation | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
 | [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
 | [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | fixed |
