@@ -95,6 +95,10 @@ final class SaveFolders {
                 new Registry(planner.open(Registry.SHARE)).addBox(planner, "early");
             }
         }
+        try (Hawser planner = clients.planner()) {
+            // It is made this early so that the checkpoints hold it.
+            planner.createFeed("billing", "yard/*");
+        }
         if (!List.of("in-doubt", "moving", "merged").contains(set)) {
             checkpoint();
         }
@@ -187,8 +191,6 @@ final class SaveFolders {
         try (Hawser planner = clients.planner();
                 Hawser operator = clients.operator()) {
             List<Share> yards = planner.open(Transfer.YARDS);
-            // Opening the feed makes the consumer, so that the checkpoints hold it.
-            planner.createFeed("billing", "yard/*");
             List<Share> ballasts = new ArrayList<>();
             for (int group = 1; group <= groupCount; group++) {
                 String name = "ballast/" + group;
