@@ -33,6 +33,7 @@ import dev.hawser.server.store.leader.Leader;
 import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.GroupCheckpoint;
 import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.ParallelLoad;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,7 +77,7 @@ public final class StoreGroup {
     private long countDataAtMicros = Long.MIN_VALUE;
     private boolean isHeldBack;
 
-    /** Makes a replica of a group that judges only ids born after the given time by itself. The first helper is a second thread for its objects, and all help to replay its log. */
+    /** Makes a replica of a group that judges only ids born after the given time by itself. The first helper is a second thread for its objects, and all help to load its checkpoint and to replay its log. */
     public StoreGroup(
             int group,
             long bornAfter,
@@ -376,11 +377,12 @@ public final class StoreGroup {
 
         @Override
         public Restore restore() {
-            var restored = new GroupState(bornAfter);
+            var restored = new ParallelLoad(
+ new GroupState(bornAfter), helpers, context.heap().roomForUnwrittenCommits() / 8);
             return new Restore() {
                 @Override
                 public void accept(byte[] chunk) {
-                    GroupCheckpoint.load(restored, chunk);
+                    restored.add(chunk);
                 }
 
                 @Override
@@ -388,7 +390,7 @@ public final class StoreGroup {
                     invariant(leader == null, "a leader is given a checkpoint");
                     objectBytes = 0;
                     state.catchUp();
-                    state = restored;
+                    state = restored.finish();
                     indexer.stop();
                     indexer = new Indexer(context, state);
                     stopFollowing();

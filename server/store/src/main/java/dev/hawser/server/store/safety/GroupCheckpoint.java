@@ -139,6 +139,11 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         return new ByteReader(chunk).readEnum(Kind.values()) == Kind.HEADER;
     }
 
+    /** Passes over the start of a chunk of a share's objects, and returns the share's id. For any other chunk it returns -1. */
+    static int readShare(ByteReader in) {
+        return in.readEnum(Kind.values()) == Kind.SHARE ? in.readInt() : -1;
+    }
+
     /** Adds one chunk to a state that started empty. */
     public static void load(GroupState state, byte[] chunk) {
         load(state, new ByteReader(chunk));
