@@ -51,7 +51,7 @@ record Block(Summary summary, Slice records) {
         return blocks;
     }
 
-    private static int checksum(byte[] array, int start, int length) {
+    static int checksum(byte[] array, int start, int length) {
         var crc = new CRC32C();
         crc.update(array, start, length);
         return (int) crc.getValue();

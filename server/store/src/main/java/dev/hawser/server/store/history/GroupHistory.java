@@ -42,6 +42,7 @@ final class GroupHistory {
 
     private final Disk disk;
     private final HistorySettings settings;
+    private final Packer packer;
 
     /** By the sequence number before each. */
     private final NavigableMap<Long, Segment> segments = new TreeMap<>();
@@ -60,7 +61,8 @@ final class GroupHistory {
     /** For a retired group, this stands for all time after its last batch. */
     private @Nullable Summary afterEnd;
 
-    GroupHistory(int group, Disk disk, HistorySettings settings) {
+    GroupHistory(int group, Disk disk, HistorySettings settings, Packer packer) {
+ this.packer = packer;
         this.group = group;
         this.disk = disk;
         this.settings = settings;
@@ -246,7 +248,7 @@ final class GroupHistory {
                             == blocks.get(end - 1).summary().through());
             try {
                 Segment segment = segmentFor(blocks.get(start).summary());
-                segment.append(blocks.subList(start, end));
+                segment.append(blocks.subList(start, end), packer);
                 segments.put(segment.summary().after(), segment);
                 segment.syncIfDue();
             } catch (IOException failure) {

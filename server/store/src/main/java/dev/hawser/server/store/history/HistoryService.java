@@ -90,6 +90,7 @@ public final class HistoryService {
     private final Paths paths;
     private final ClusterClock clock;
     private final Backlog backlog;
+    private final Packer packer;
     private final AtomicBoolean writeScheduled = new AtomicBoolean();
     private final AtomicInteger requests = new AtomicInteger();
 
@@ -156,6 +157,7 @@ public final class HistoryService {
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
+        packer = new Packer(Math.min(roomInHeap, settings.segmentBytes()) / 16, () -> catalog.clusterVersion() >= Packer.FIRST_VERSION);
         readers = new ReadersLine(loop, silence);
         largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), paths.sizes(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);
@@ -674,7 +676,7 @@ public final class HistoryService {
     }
 
     private GroupHistory historyOf(int group) {
-        return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, settings));
+        return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, settings, packer));
     }
 
     private void send(Mailbox to, Message message) {

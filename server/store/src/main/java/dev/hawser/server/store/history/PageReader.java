@@ -74,7 +74,7 @@ final class PageReader {
             if (isWithinReach(segment.summary())) {
                 for (Segment.Extent extent : segment.extents()) {
                     if (isWithinReach(extent.summary())) {
-                        return extent.length() >= LARGE_EXTENT_BYTES;
+                        return extent.plainBytes() >= LARGE_EXTENT_BYTES;
                     }
                 }
             }

@@ -12,6 +12,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of consecutive blocks. While blocks are added, its name ends in {@code .open}. It is then <em>finished</em> with one more block,
+ * One file of consecutive blocks, which may be {@link Packed}. While blocks are added, its name ends in {@code .open}. It is then <em>finished</em> with one more block,
  * which sums up the others and has their {@link TimesOfDay} in place of records, and that block's length, so that a start need not read it. Only the name says that a file is finished, as
  * clients choose the last bytes of a torn one.
  */
@@ -32,10 +33,19 @@ final class Segment {
     /** Syncing this often keeps the disk's queue short, where the write-ahead log's fsync would wait behind it. */
     private static final int SYNC_EVERY_BYTES = 1 << 20;
 
-    /** Some blocks that are read together. */
-    record Extent(int offset, int length, Summary summary, TimesOfDay times) {
-        Extent(int offset, int length, Block block) {
-            this(offset, length, block.summary(), TimesOfDay.of(block));
+    /**
+     * Some blocks that are read together.
+     *
+     * @param plainBytes their length once they are unpacked
+     */
+    record Extent(int offset, int length, int plainBytes, Summary summary, TimesOfDay times) {
+        static Extent of(int offset, int length, Block stored) {
+            Slice records = stored.records();
+            if (!Packed.is(stored)) {
+                return new Extent(offset, length, length, stored.summary(), TimesOfDay.of(HistoryRecord.readAll(records)));
+            }
+            Packed head = Packed.read(records.reader());
+            return new Extent(offset, length, length - records.length() + head.plainBytes(), stored.summary(), head.times());
         }
     }
 
@@ -58,6 +68,9 @@ final class Segment {
 
     /** The length of its blocks. */
     private int bytes;
+
+    /** The unpacked length of the blocks that this run has added. */
+    private long plainBytes;
 
     private int syncedBytes;
     private boolean isNew;
@@ -149,15 +162,15 @@ final class Segment {
     }
 
     /** Nothing here changes if the write fails. */
-    void append(List<Block> blocks) throws IOException {
+    void append(List<Block> blocks, Packer packer) throws IOException {
+        ByteWriter room = packer.room();
+ room.reserve(blocks.stream().mapToInt(Block::usualBytes).sum());
         List<Extent> added = new ArrayList<>();
-        var room = new ByteWriter(blocks.stream().mapToInt(Block::usualBytes).sum());
-        for (Block block : blocks) {
-            int start = room.size();
-            block.write(room);
-            added.add(new Extent(bytes + start, room.size() - start, block));
-        }
         try (Disk.File file = disk.open(name)) {
+            var destination = new Appending(file, room, added);
+            for (Block block : blocks) {
+                packer.add(block, destination);
+            }
             file.write(bytes, ByteBuffer.wrap(room.array(), 0, room.size()));
         }
         isNew = true;
@@ -173,6 +186,51 @@ final class Segment {
         }
         times = Objects.requireNonNull(times).plus(timesOf(added));
         bytes += room.size();
+        plainBytes += added.stream().mapToLong(Extent::plainBytes).sum();
+    }
+
+    /** The file, and behind its end the blocks that are about to be written. */
+    private final class Appending implements Packer.Destination {
+        private final Disk.File file;
+        private final ByteWriter room;
+        private final List<Extent> added;
+        private long addedPlainBytes;
+
+        Appending(Disk.File file, ByteWriter room, List<Extent> added) {
+            this.file = file;
+            this.room = room;
+            this.added = added;
+        }
+
+        @Override
+        public int salt() {
+            return name.hashCode();
+        }
+
+        @Override
+        public long spareBytes() {
+            return Packer.MAX_RATIO * ((long) bytes + room.size()) - plainBytes - addedPlainBytes;
+        }
+
+        @Override
+        public boolean has(int offset, byte[] array, int from, int to) throws IOException {
+            int length = to - from;
+            int inRoom = offset - bytes;
+            if (inRoom >= 0) {
+                return length <= room.size() - inRoom && Arrays.equals(room.array(), inRoom, inRoom + length, array, from, to);
+            }
+            return length <= bytes - offset && Arrays.equals(read(file, offset, length), 0, length, array, from, to);
+        }
+
+        @Override
+        public int add(Block stored) {
+            int start = room.size();
+            stored.write(room);
+            Extent extent = Extent.of(bytes + start, room.size() - start, stored);
+            added.add(extent);
+            addedPlainBytes += extent.plainBytes;
+            return bytes + room.size() - stored.records().length();
+        }
     }
 
     void syncIfDue() throws IOException {
@@ -227,12 +285,14 @@ final class Segment {
     /** Copies its intact blocks up to the end of a batch into a durable, unfinished file, whose name has this prefix. */
     void copyThrough(long sequence, String prefix) throws IOException {
         var copy = new Segment(disk, prefix + name + (isFinished() ? OPEN : ""), summary, TimesOfDay.NONE, 0);
+        // Each block is copied as it is stored, so that the values to which later ones refer keep their offsets.
+        Packer unchanged = Packer.leavingPlain();
         for (Extent extent : scan(disk, name)) {
             // Only a block of idle batches can reach past the end of one.
-            copy.append(read(extent).stream()
+            copy.append(read(extent, false).stream()
                     .filter(block -> block.summary().after() < sequence)
                     .map(block -> new Block(block.summary().within(0, sequence), block.records()))
-                    .toList());
+                    .toList(), unchanged);
         }
         copy.sync();
     }
@@ -269,12 +329,18 @@ final class Segment {
     }
 
     List<Block> read(Extent extent) throws IOException {
+        return read(extent, true);
+    }
+
+    private List<Block> read(Extent extent, boolean unpacks) throws IOException {
         try (Disk.File file = disk.open(name)) {
-            List<Block> blocks = Block.readAll(Slice.of(read(file, extent.offset, extent.length)));
+            Packed.Earlier earlier = (offset, target, position, length) -> file.read(offset, ByteBuffer.wrap(target, position, length));
+            List<Block> blocks = new ArrayList<>();
             long sequence = extent.summary.after();
-            for (Block block : blocks) {
+            for (Block block : Block.readAll(Slice.of(read(file, extent.offset, extent.length)))) {
                 ByteReader.require(block.summary().after() == sequence, "a block is out of place");
                 sequence = block.summary().through();
+                blocks.add(unpacks ? Packed.unpack(block, earlier) : block);
             }
             return blocks;
         } catch (MalformedException | EOFException damaged) {
@@ -322,7 +388,7 @@ final class Segment {
                                 != found.get(found.size() - 1).summary.through()) {
                     return;
                 }
-                extend(found, new Extent(endOf(found), in.position() - start, next));
+                extend(found, Extent.of(endOf(found), in.position() - start, next));
             }
         } catch (MalformedException cutOrDamaged) {
             // The caller sees how far it got.
@@ -331,7 +397,7 @@ final class Segment {
 
     private static void extend(List<Extent> extents, Extent next) {
         int last = extents.size() - 1;
-        if (last < 0 || extents.get(last).length >= EXTENT_BYTES) {
+        if (last < 0 || extents.get(last).plainBytes >= EXTENT_BYTES) {
             extents.add(next);
         } else {
             Extent before = extents.get(last);
@@ -340,6 +406,7 @@ final class Segment {
                     new Extent(
                             before.offset,
                             before.length + next.length,
+ before.plainBytes + next.plainBytes,
                             before.summary.plus(next.summary),
                             before.times.plus(next.times)));
         }

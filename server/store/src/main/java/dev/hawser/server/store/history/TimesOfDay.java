@@ -3,6 +3,7 @@ package dev.hawser.server.store.history;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.HistoryRecord;
+import java.util.List;
 
 /** The earliest and the latest time of day with which some commits were stamped. Clocks can go back, so those need not be the first and the last. */
 record TimesOfDay(long earliestMicros, long latestMicros) {
@@ -13,10 +14,8 @@ record TimesOfDay(long earliestMicros, long latestMicros) {
         return new TimesOfDay(micros, micros);
     }
 
-    static TimesOfDay of(Block block) {
-        return HistoryRecord.readAll(block.records()).stream()
-                .map(TimesOfDay::of)
-                .reduce(NONE, TimesOfDay::plus);
+    static TimesOfDay of(List<HistoryRecord> records) {
+        return records.stream().map(TimesOfDay::of).reduce(NONE, TimesOfDay::plus);
     }
 
     TimesOfDay plus(TimesOfDay other) {

@@ -22,7 +22,7 @@ class CarriedHistoryTest {
     void onlyWhatTheFolderWillLackNeedsRoom(int trustedStore, long lastKept, long bytes, @TempDir Path folder)
             throws IOException {
         try (FileDisk disk = FileDisk.lock(folder)) {
-            var files = new GroupHistory(1, disk, HistorySettings.DEFAULT);
+            var files = new GroupHistory(1, disk, HistorySettings.DEFAULT, Packer.leavingPlain());
             files.add(batches(1, 8));
             files.sync();
 

@@ -1,0 +1,261 @@
+package dev.hawser.server.store.history;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.keys.KeyHash;
+import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.server.store.history.Packed.Source;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Writes blocks in their {@link Packed} form. A record has the whole object before each change, so most of its bytes are names of fields,
+ * and values that the change has left alone. One packer serves all of a store's files, on the history's loop.
+ *
+ * <p>Its tables only suggest where some bytes may have been before, and the bytes are then compared. So neither a stale entry nor values that
+ * a client has made to hash alike can change a record. See {@code journal/decisions/store/packed-history.md}.
+ */
+final class Packer {
+    /** The first version of the cluster whose folders may have packed blocks. */
+    static final int FIRST_VERSION = 11;
+
+    /** Other stores fetch a history unpacked, and a replica's move waits for that. So a file never stands for more than about so many times its size. */
+    static final int MAX_RATIO = 4;
+
+    /** A shorter value is not worth a search, and a read of the file. */
+    private static final int LONG_VALUE_BYTES = 128;
+
+    /** The rest of an object with more fields counts as one value. */
+    private static final int MAX_FIELDS = 64;
+
+    // These many bytes of a time, a birth and a key are taken to differ between records. Numbers begin with their lowest bits.
+    private static final int VARYING_OF_TIME = 1;
+    private static final int VARYING_OF_BIRTH = 3;
+    private static final int VARYING_OF_KEY = 3;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_KEPT_BYTES = 1 << 20;
+    private static final int BLOCK_SLOTS = 1 << 10;
+    private static final int MAX_FILE_SLOTS = 1 << 19;
+
+    /** The file into which a block is about to go. */
+    interface Destination {
+        /** Returns a number that tells it from most other files. */
+        int salt();
+
+        /** Returns by how many bytes its unpacked length may yet exceed {@link #MAX_RATIO} times its length. */
+        long spareBytes();
+
+        /** Tells whether its complete blocks have these bytes at the offset. */
+        boolean has(int offset, byte[] array, int from, int to) throws IOException;
+
+        /** Adds a block as it is, and returns the offset of its records. */
+        int add(Block stored);
+    }
+
+    /** A frame that the present block has spelled out, by its place in the plain records. */
+    private record Frame(int start, int length, long head, long tail, int code, int number) {}
+
+    private final BooleanSupplier mayPack;
+    private final ChangeCursor change = new ChangeCursor();
+    private final ByteWriter out = new ByteWriter();
+    private final ByteWriter room = new ByteWriter();
+    private final Frame[] frames = new Frame[BLOCK_SLOTS];
+    private final int[] valuesInBlock = new int[BLOCK_SLOTS];
+
+    /** An entry has a value's hash above its offset in some file. */
+    private final long[] valuesInFiles;
+
+    /** The hash, the plain place and the packed place of each long value that the present block has in full. */
+    private final ByteWriter longValues = new ByteWriter();
+
+    private int frameCount;
+
+    /** Takes the room for the table of values, and what tells whether all servers that may open this folder can unpack. */
+    Packer(long tableBytes, BooleanSupplier mayPack) {
+        this.mayPack = mayPack;
+        valuesInFiles = new long[Integer.highestOneBit((int) Math.max(1, Math.min(MAX_FILE_SLOTS, tableBytes / Long.BYTES)))];
+    }
+
+    static Packer leavingPlain() {
+        return new Packer(0, () -> false);
+    }
+
+    /** Returns an empty writer for the blocks of one write, which is good until the next call. */
+    ByteWriter room() {
+        return room.clear(MAX_KEPT_BYTES);
+    }
+
+    /** Adds the block to the file in the shorter of its two forms. */
+    void add(Block block, Destination file) throws IOException {
+        Slice records = block.records();
+        if (records.length() == 0 || !mayPack.getAsBoolean()) {
+            file.add(block);
+            return;
+        }
+        List<HistoryRecord> all = HistoryRecord.readAll(records);
+        int checksum = Block.checksum(records.array(), records.offset(), records.length());
+        new Packed(records.length(), checksum, TimesOfDay.of(all)).write(out.clear());
+        Arrays.fill(frames, null);
+        frameCount = 0;
+        longValues.clear();
+        new Cutter(records, file).cutAll(all);
+        boolean isShorter = out.size() < records.length();
+        int offset = file.add(isShorter ? new Block(block.summary(), out.toSlice()) : block);
+        for (ByteReader in = longValues.toSlice().reader(); in.hasMore(); ) {
+            long hash = in.readLong();
+            int inPlain = in.readInt();
+            int inPacked = in.readInt();
+            valuesInFiles[(int) hash & (valuesInFiles.length - 1)] = hash << Integer.SIZE | (offset + (isShorter ? inPacked : inPlain));
+        }
+    }
+
+    /** Goes through one block's records. Any cuts would be right, and these leave frames that recur. */
+    private final class Cutter {
+        private final Slice records;
+        private final byte[] plain;
+        private final Destination file;
+        private final ByteReader in;
+
+        /** Where the next piece starts. */
+        private int done;
+
+        Cutter(Slice records, Destination file) {
+            this.records = records;
+            this.file = file;
+            plain = records.array();
+            in = records.reader();
+            done = records.offset();
+        }
+
+        void cutAll(List<HistoryRecord> all) throws IOException {
+            for (HistoryRecord record : all) {
+                int end = record.bytes().offset() + record.bytes().length();
+                try {
+                    cutHead(record.bytes().offset(), end);
+                    for (int next = record.changesStart(); next < end; ) {
+                        next = cutChange(next, end);
+                    }
+                } catch (MalformedException unknownForm) {
+                    // The history must keep whatever was committed, so the rest stays as it is.
+                    cut(done, end);
+                }
+            }
+            int end = records.offset() + records.length();
+            cut(end, end);
+            change.release();
+        }
+
+        private void cutHead(int start, int end) throws IOException {
+            int time = start + Integer.BYTES;
+            in.startOn(plain, time, end);
+            in.readVarint();
+            cut(time, time + VARYING_OF_TIME);
+            in.readVarint();
+            int origin = in.position();
+            in.skip(Long.BYTES);
+            in.readVarint();
+            cut(origin, Math.min(in.position(), origin + Long.BYTES + VARYING_OF_BIRTH));
+        }
+
+        /** Returns where the change ends. */
+        private int cutChange(int start, int end) throws IOException {
+            in.startOn(plain, start, end);
+            in.readInt();
+            cut(start, in.position());
+            change.moveTo(plain, in.position(), end);
+            cut(Math.max(change.keyStart(), change.keyEnd() - VARYING_OF_KEY), change.keyEnd());
+            if (!change.isAdd() && !change.isDelete()) {
+                cutObject(change.dataStart(), change.end());
+            }
+            in.startOn(plain, change.end(), end);
+            int beforeBytes = Math.max(0, in.readInt() - 1);
+            int before = in.position();
+            in.skip(beforeBytes);
+            cutObject(before, before + beforeBytes);
+            return before + beforeBytes;
+        }
+
+        private void cutObject(int start, int end) throws IOException {
+            in.startOn(plain, start, end);
+            for (int fields = 0; in.hasMore() && fields < MAX_FIELDS; fields++) {
+                in.skipBytes();
+                cut(in.skipBytes(), in.position());
+            }
+            if (in.hasMore()) {
+                cut(in.position(), end);
+            }
+        }
+
+        /** Writes the piece whose frame reaches from the last piece to this value. */
+        private void cut(int from, int to) throws IOException {
+            if (to - from < LONG_VALUE_BYTES) {
+                writeFrame(from, to, Source.HERE).writeRaw(plain, from, to - from);
+            } else {
+                cutLongValue(from, to);
+            }
+        }
+
+        private void cutLongValue(int from, int to) throws IOException {
+            int hash = Block.checksum(plain, from, to - from) ^ file.salt();
+            int earlier = valuesInBlock[hash & (BLOCK_SLOTS - 1)];
+            valuesInBlock[hash & (BLOCK_SLOTS - 1)] = from;
+            if (to - records.offset() <= file.spareBytes() + (long) MAX_RATIO * out.size()) {
+                if (earlier >= records.offset() && earlier <= done - (to - from) && isAt(earlier, from, to)) {
+                    writeFrame(from, to, Source.BLOCK).writeVarint(from - earlier);
+                    return;
+                }
+                long entry = valuesInFiles[hash & (valuesInFiles.length - 1)];
+                if (entry >> Integer.SIZE == hash && file.has((int) entry, plain, from, to)) {
+                    writeFrame(from, to, Source.FILE).writeVarint((int) entry);
+                    return;
+                }
+            }
+            writeFrame(from, to, Source.HERE);
+            longValues.writeLong(hash).writeVarint(from - records.offset()).writeVarint(out.size());
+            out.writeRaw(plain, from, to - from);
+        }
+
+        private ByteWriter writeFrame(int from, int to, Source source) {
+            int start = done;
+            done = to;
+            int length = from - start;
+            int code = Packed.codeOf(to - from, source);
+            // Most frames are so short that these two numbers are all of them.
+            long head = wordAt(start, length);
+            long tail = length > Long.BYTES ? wordAt(from - Long.BYTES, Long.BYTES) : 0;
+            int slot = KeyHash.of(31 * (31 * head + tail) + code) & (BLOCK_SLOTS - 1);
+            Frame known = frames[slot];
+            if (known != null
+                    && known.head == head
+                    && known.tail == tail
+                    && known.code == code
+                    && known.length == length
+                    && (length <= 2 * Long.BYTES || isAt(known.start, start, from))) {
+                return out.writeVarint(known.number);
+            }
+            frames[slot] = new Frame(start, length, head, tail, code, ++frameCount);
+            return out.writeVarint(0).writeBytes(plain, start, from).writeVarint(code);
+        }
+
+        /** Returns the first eight of some bytes, or all if they are fewer. */
+        private long wordAt(int start, int length) {
+            long word = start <= plain.length - Long.BYTES
+                    ? (long) LONGS.get(plain, start)
+                    : (long) LONGS.get(Arrays.copyOfRange(plain, start, start + Long.BYTES), 0);
+            return length >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * length)) - 1);
+        }
+
+        private boolean isAt(int place, int from, int to) {
+            return Arrays.equals(plain, place, place + (to - from), plain, from, to);
+        }
+    }
+}
