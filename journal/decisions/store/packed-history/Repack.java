@@ -29,7 +29,7 @@ public class Repack {
                 for (String way : List.of("plain", "blocks", "files")) {
                     for (String name : to.list()) to.delete(name);
                     var history = new GroupHistory(1, to, settings,
-                            way.equals("plain") ? Packer.leavingPlain() : new Packer(way.equals("files") ? settings.segmentBytes() / 16 : 0, () -> true));
+                            way.equals("plain") ? Packer.leavingPlain() : new Packer(way.equals("files") ? settings.segmentBytes() / 16 : 0, dev.hawser.server.memory.Sizes.SHIPPED, () -> true));
                     long start = cpu.getCurrentThreadCpuTime(), heap = cpu.getCurrentThreadAllocatedBytes();
                     for (int i = 0; i < blocks.size(); i += 8) history.add(blocks.subList(i, Math.min(blocks.size(), i + 8)));
                     long written = cpu.getCurrentThreadCpuTime(), garbage = cpu.getCurrentThreadAllocatedBytes() - heap, size = 0, seen = 0;

@@ -232,6 +232,49 @@ class CheckpointingTest {
         return names.size();
     }
 
+    /** A checkpoint has 2,800 bytes, and an entry counts as 100. */
+    @Test
+    void aLargeGroupsLogGrowsAsLargeAsItsCheckpointIfTheHeapHasRoom() {
+        int checkpointsInLog = 1_000 * 100 / 2_800;
+
+        assertThat(checkpointsOfALargeGroup(0)).isGreaterThan(2 * checkpointsInLog);
+        assertThat(checkpointsOfALargeGroup(1 << 20)).isBetween(checkpointsInLog, checkpointsInLog * 3 / 2);
+    }
+
+    @Test
+    void aRestartedReplicaPutsOffItsCheckpointLikeOneThatHasJustWrittenIt() {
+        var cluster = largeGroup();
+        MemoryDisk disk = cluster.node(1).disk();
+        while (disk.namesLike(CHECKPOINTS).isEmpty()) {
+            cluster.commit(0, 1, 36);
+        }
+        List<String> first = disk.namesLike(CHECKPOINTS);
+        cluster.commit(0, 15, 36);
+
+        cluster.node(1).restartWith(disk);
+        cluster.runMillis(5_000);
+        assertThat(disk.namesLike(CHECKPOINTS)).isEqualTo(first);
+
+        cluster.runMillis(30_000);
+        assertThat(disk.namesLike(CHECKPOINTS)).isNotEqualTo(first);
+    }
+
+    private static int checkpointsOfALargeGroup(long freeBytes) {
+        var cluster = largeGroup();
+        cluster.node(1).ledger().setRoomForLongerLog(freeBytes);
+        Set<String> names = new HashSet<>();
+        for (int i = 0; i < 1_000; i++) {
+            cluster.commit(0, 1, 36);
+            names.addAll(cluster.node(1).disk().namesLike(CHECKPOINTS));
+        }
+        return names.size();
+    }
+
+    private static Cluster largeGroup() {
+        return new Cluster(1, 1, 1, 1, new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 1 << 10, 10_000, 1 << 10))
+                .start();
+    }
+
     @Test
     void aLeaderWhoseCheckpointHasRottedWritesAnotherForItsFollower() {
         var cluster = Cluster.of(3);

@@ -48,6 +48,9 @@ public enum Size {
     WAITING_READS(4_096),
     VOTE_EXCHANGES(200_000),
     OPEN_COPIES(256),
+
+    /** A file of the history refers to an earlier copy of a value from this size on. A shorter one is not worth a read of the file. */
+    LONG_HISTORY_VALUE_BYTES(128),
     VOTES_AT_FOLLOWER_BYTES(4 << 20);
 
     private final int shipped;

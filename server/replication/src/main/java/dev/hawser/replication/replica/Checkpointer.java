@@ -26,8 +26,8 @@ final class Checkpointer {
     /** A new checkpoint makes a follower that is fetching the last one start again, so the log may then grow this much more. */
     private static final int SERVING_LOG_FACTOR = 4;
     /**
-     * A small group with a quick log would write checkpoints without a break. So after each it rests this many times as long as the
-     * writing takes at the usual pace, as far as the heap has room for the log.
+     * A group with a quick log would write checkpoints without a break. So after each it rests this many times as long as the writing takes
+     * at the usual pace, as far as the heap has room for the log. It also rests at its start, when it has a backlog to work off.
      */
     private static final int REST_FACTOR = 8;
 
@@ -80,7 +80,7 @@ final class Checkpointer {
         this.machine = machine;
         this.files = files;
         this.newest = base;
-        this.fraction = drawFraction();
+        beginRest(base);
         context.log.release(base.index(), base.sizeBytes());
     }
 
@@ -244,16 +244,20 @@ final class Checkpointer {
         state = State.IDLE;
         wanted = false;
         awaited = false;
-        fraction = drawFraction();
+        beginRest(checkpoint);
+        appliedBytesAtNewest = appliedBytes;
+        droppedBytesAtNewest = droppedBytes;
+        adopt(checkpoint);
+        log.trim(checkpoint.header(), thresholdBytes() / 2, context.settings.checkpointEntries() / 5);
+    }
+
+    private void beginRest(StoredCheckpoint checkpoint) {
+        fraction = context.loop.random().nextDouble(LEAST_FRACTION, 1);
         long writingMicros = Micros.ofSeconds(checkpoint.sizeBytes()) / context.settings.checkpointBytesPerSecond();
         // The replica's clock moves in ticks, and a rest of less than one is not worth taking.
         restsUntilMicros = context.listenedMicros()
                 + (long) (fraction * REST_FACTOR * writingMicros)
                 - context.settings.tickMicros();
-        appliedBytesAtNewest = appliedBytes;
-        droppedBytesAtNewest = droppedBytes;
-        adopt(checkpoint);
-        log.trim(checkpoint.header(), thresholdBytes() / 2, context.settings.checkpointEntries() / 5);
     }
 
     private long logBytes() {
@@ -264,18 +268,19 @@ final class Checkpointer {
         return Math.max(Math.min(context.settings.checkpointLogBytes(), machine.roomForLog()), newest.sizeBytes() / 2);
     }
 
-    /** Half of the room is left for the entries that come while the checkpoint is written. */
+    /**
+     * Half of the room is left for the entries that come while the checkpoint is written. The log of a large group may grow into the heap's
+     * free room, until it is as large as the checkpoint. Then the checkpoints cost the disk about as much as the log does.
+     */
     private long restingThresholdBytes() {
-        return Math.min(machine.roomForLog() / 2, 2 * REST_FACTOR * context.settings.checkpointLogBytes());
+        return Math.max(
+                Math.min(machine.roomForLog() / 2, 2 * REST_FACTOR * context.settings.checkpointLogBytes()),
+                Math.min(newest.sizeBytes(), newest.sizeBytes() / 2 + machine.roomForLongerLog() / 4));
     }
 
     /** If the heap has little room, a follower is overtaken sooner, and the leader then slows its log for it. */
     private long servingThresholdBytes() {
         long usualBytes = thresholdBytes();
         return usualBytes + Math.min((SERVING_LOG_FACTOR - 1) * usualBytes, machine.roomForLongerLog());
-    }
-
-    private double drawFraction() {
-        return context.loop.random().nextDouble(LEAST_FRACTION, 1);
     }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A folder of files that outlives processes. What was not synced survives a kill, but perhaps not a power cut. */
@@ -73,8 +74,16 @@ public final class SimulatedDisk {
 
     /** Returns the size of the files whose names end so. */
     public long bytesIn(String ending) {
+        return bytesInFiles(name -> name.endsWith(ending));
+    }
+
+    public long bytesOfHistory() {
+        return bytesInFiles(name -> name.startsWith("history-"));
+    }
+
+    private long bytesInFiles(Predicate<String> isNamed) {
         return names.entrySet().stream()
-                .filter(file -> file.getKey().endsWith(ending))
+                .filter(file -> isNamed.test(file.getKey()))
                 .mapToLong(file -> file.getValue().size())
                 .sum();
     }

@@ -27,6 +27,8 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.history.HistorySettings;
+import dev.hawser.kernel.wire.Versions;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -170,6 +172,47 @@ class FeedTest extends FeedStory {
         story.passMillis(60_000);
 
         assertThat(judge()).hasSize(451);
+    }
+
+    @Test
+    void theHistoryIsPackedOnlyOnceAllServersCanReadThatAndAnEmptyDiskGetsBothForms() {
+        story = new Scenario(Shape.plain(3, 3, 1), 1, 10);
+        SimulatedServer first = story.cluster.server(1);
+        upgrade(List.of(first));
+        assertThat(growthOfHistory(first)).isGreaterThan(40 * 2_000);
+
+        upgrade(story.cluster.servers());
+        assertThat(growthOfHistory(first)).isLessThan(40 * 2_000 * 2 / 3);
+
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.swapDisk(new SimulatedDisk(new Dice(1)));
+            store.start();
+            story.cluster.awaitReady();
+        }
+        assertThat(judge()).hasSize(80);
+    }
+
+    private void upgrade(List<SimulatedServer> servers) {
+        for (SimulatedServer server : servers) {
+            server.kill();
+            server.install(Versions.CLUSTER);
+            server.start();
+            story.cluster.awaitReady();
+        }
+        story.passMillis(3_000);
+    }
+
+    /** Each commit's record has a value of 2,000 bytes, which is the same in all. */
+    private long growthOfHistory(SimulatedServer store) {
+        long before = store.disk().bytesOfHistory();
+        SimulatedClient client = story.connect();
+        SharedMap<String, String> blobs = client.share("share0").map("blobs", String.class);
+        for (int i = 0; i < 40; i++) {
+            String key = "key" + story.audit.uniqueValue();
+            story.await(client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, key, "x".repeat(2_000))));
+        }
+        story.passMillis(500);
+        return store.disk().bytesOfHistory() - before;
     }
 
     @Test

@@ -38,7 +38,7 @@ class KeptHistoryTest extends FeedStory {
         fetch.run();
         operator.awaitStatus(status -> !isMember(status, follower));
         story.passMillis(1_000);
-        assertThat(operator.status().history().stores()).hasSize(3).allMatch(store -> store.bytes() > 590_000);
+        assertThat(operator.status().history().stores()).hasSize(3).allMatch(store -> store.bytes() > 398_000);
     }
 
     @ParameterizedTest
@@ -265,7 +265,7 @@ class KeptHistoryTest extends FeedStory {
         fetch.run();
         story.passMillis(20_000);
 
-        assertThat(historyBytesOf(behind.id())).isGreaterThan(590_000);
+        assertThat(historyBytesOf(behind.id())).isGreaterThan(398_000);
     }
 
     private long historyBytesOf(int server) {

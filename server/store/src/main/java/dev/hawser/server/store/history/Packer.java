@@ -7,6 +7,8 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.ChangeCursor;
+import dev.hawser.server.memory.Size;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.store.history.Packed.Source;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -30,9 +32,6 @@ final class Packer {
     /** Other stores fetch a history unpacked, and a replica's move waits for that. So a file never stands for more than about so many times its size. */
     static final int MAX_RATIO = 4;
 
-    /** A shorter value is not worth a search, and a read of the file. */
-    private static final int LONG_VALUE_BYTES = 128;
-
     /** The rest of an object with more fields counts as one value. */
     private static final int MAX_FIELDS = 64;
 
@@ -42,7 +41,6 @@ final class Packer {
     private static final int VARYING_OF_KEY = 3;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int MAX_KEPT_BYTES = 1 << 20;
     private static final int BLOCK_SLOTS = 1 << 10;
     private static final int MAX_FILE_SLOTS = 1 << 19;
 
@@ -64,6 +62,11 @@ final class Packer {
     /** A frame that the present block has spelled out, by its place in the plain records. */
     private record Frame(int start, int length, long head, long tail, int code, int number) {}
 
+    private final int longValueBytes;
+
+    /** A larger buffer is not kept for the next block. */
+    private final int keptBytes;
+
     private final BooleanSupplier mayPack;
     private final ChangeCursor change = new ChangeCursor();
     private final ByteWriter out = new ByteWriter();
@@ -80,18 +83,22 @@ final class Packer {
     private int frameCount;
 
     /** Takes the room for the table of values, and what tells whether all servers that may open this folder can unpack. */
-    Packer(long tableBytes, BooleanSupplier mayPack) {
+    Packer(long tableBytes, Sizes sizes, BooleanSupplier mayPack) {
+ longValueBytes = sizes.of(Size.LONG_HISTORY_VALUE_BYTES);
         this.mayPack = mayPack;
+ keptBytes = (int) (tableBytes / 4);
         valuesInFiles = new long[Integer.highestOneBit((int) Math.max(1, Math.min(MAX_FILE_SLOTS, tableBytes / Long.BYTES)))];
     }
 
     static Packer leavingPlain() {
-        return new Packer(0, () -> false);
+        return new Packer(0, Sizes.SHIPPED, () -> false);
     }
 
     /** Returns an empty writer for the blocks of one write, which is good until the next call. */
-    ByteWriter room() {
-        return room.clear(MAX_KEPT_BYTES);
+    ByteWriter roomFor(int bytes) {
+        ByteWriter chosen = bytes <= keptBytes ? room.rewind() : new ByteWriter();
+        chosen.reserve(bytes);
+        return chosen;
     }
 
     /** Adds the block to the file in the shorter of its two forms. */
@@ -103,10 +110,10 @@ final class Packer {
         }
         List<HistoryRecord> all = HistoryRecord.readAll(records);
         int checksum = Block.checksum(records.array(), records.offset(), records.length());
-        new Packed(records.length(), checksum, TimesOfDay.of(all)).write(out.clear());
+        new Packed(records.length(), checksum, TimesOfDay.of(all)).write(out.rewind());
         Arrays.fill(frames, null);
         frameCount = 0;
-        longValues.clear();
+        longValues.rewind();
         new Cutter(records, file).cutAll(all);
         boolean isShorter = out.size() < records.length();
         int offset = file.add(isShorter ? new Block(block.summary(), out.toSlice()) : block);
@@ -116,6 +123,8 @@ final class Packer {
             int inPacked = in.readInt();
             valuesInFiles[(int) hash & (valuesInFiles.length - 1)] = hash << Integer.SIZE | (offset + (isShorter ? inPacked : inPlain));
         }
+        out.clear(keptBytes);
+        longValues.clear(keptBytes);
     }
 
     /** Goes through one block's records. Any cuts would be right, and these leave frames that recur. */
@@ -197,7 +206,7 @@ final class Packer {
 
         /** Writes the piece whose frame reaches from the last piece to this value. */
         private void cut(int from, int to) throws IOException {
-            if (to - from < LONG_VALUE_BYTES) {
+            if (to - from < longValueBytes) {
                 writeFrame(from, to, Source.HERE).writeRaw(plain, from, to - from);
             } else {
                 cutLongValue(from, to);

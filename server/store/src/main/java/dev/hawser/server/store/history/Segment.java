@@ -163,8 +163,7 @@ final class Segment {
 
     /** Nothing here changes if the write fails. */
     void append(List<Block> blocks, Packer packer) throws IOException {
-        ByteWriter room = packer.room();
- room.reserve(blocks.stream().mapToInt(Block::usualBytes).sum());
+        ByteWriter room = packer.roomFor(blocks.stream().mapToInt(Block::usualBytes).sum());
         List<Extent> added = new ArrayList<>();
         try (Disk.File file = disk.open(name)) {
             var destination = new Appending(file, room, added);

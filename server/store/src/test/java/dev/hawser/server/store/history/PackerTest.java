@@ -13,6 +13,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.FileDisk;
+import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.peers.Coverage.Hole;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -218,7 +219,7 @@ class PackerTest {
     }
 
     private GroupHistory historyWith(HistorySettings settings, int tableBytes) {
-        return new GroupHistory(1, disk, settings, new Packer(tableBytes, () -> mayPack));
+        return new GroupHistory(1, disk, settings, new Packer(tableBytes, Sizes.SHIPPED, () -> mayPack));
     }
 
     private GroupHistory restarted() throws IOException {
