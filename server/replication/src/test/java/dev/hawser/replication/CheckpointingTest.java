@@ -271,7 +271,8 @@ class CheckpointingTest {
     }
 
     private static Cluster largeGroup() {
-        return new Cluster(1, 1, 1, 1, new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 1 << 10, 10_000, 1 << 10))
+        return new Cluster(
+                        1, 1, 1, 1, new ReplicationSettings(100_000, 450_000, 8 << 10, 512, 1 << 10, 10_000, 1 << 10))
                 .start();
     }
 

@@ -378,7 +378,7 @@ public final class StoreGroup {
         @Override
         public Restore restore() {
             var restored = new ParallelLoad(
- new GroupState(bornAfter), helpers, context.heap().roomForUnwrittenCommits() / 8);
+                    new GroupState(bornAfter), helpers, context.heap().roomForUnwrittenCommits() / 8);
             return new Restore() {
                 @Override
                 public void accept(byte[] chunk) {

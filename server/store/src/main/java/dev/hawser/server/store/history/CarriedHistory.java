@@ -184,7 +184,8 @@ public final class CarriedHistory {
     }
 
     private GroupHistory historyOf(int group) {
-        return groups.computeIfAbsent(group, unused -> new GroupHistory(group, disk, HistorySettings.DEFAULT, Packer.leavingPlain()));
+        return groups.computeIfAbsent(
+                group, unused -> new GroupHistory(group, disk, HistorySettings.DEFAULT, Packer.leavingPlain()));
     }
 
     /** Returns -1 if the file is no segment. */

@@ -62,7 +62,7 @@ final class GroupHistory {
     private @Nullable Summary afterEnd;
 
     GroupHistory(int group, Disk disk, HistorySettings settings, Packer packer) {
- this.packer = packer;
+        this.packer = packer;
         this.group = group;
         this.disk = disk;
         this.settings = settings;

@@ -157,7 +157,10 @@ public final class HistoryService {
         silence = paths.silence();
         courier = new Courier(paths, messages, clock);
         backlog = new Backlog(Math.min(roomInHeap, settings.backlogBytes()), disk, new Writer());
-        packer = new Packer(Math.min(roomInHeap, settings.segmentBytes()) / 16, paths.sizes(), () -> catalog.clusterVersion() >= Packer.FIRST_VERSION);
+        packer = new Packer(
+                Math.min(roomInHeap, settings.segmentBytes()) / 16,
+                paths.sizes(),
+                () -> catalog.clusterVersion() >= Packer.FIRST_VERSION);
         readers = new ReadersLine(loop, silence);
         largePages = new LargeAnswers(loop, paths::isCarrying, paths.silence(), paths.sizes(), () -> roomInHeap);
         retention = new Retention(groups.values(), disk, settings, clock, loop);

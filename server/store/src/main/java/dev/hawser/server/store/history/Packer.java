@@ -35,7 +35,8 @@ final class Packer {
     /** The rest of an object with more fields counts as one value. */
     private static final int MAX_FIELDS = 64;
 
-    // These many bytes of a time, a birth and a key are taken to differ between records. Numbers begin with their lowest bits.
+    // These many bytes of a time, a birth and a key are taken to differ between records. Numbers begin with their
+    // lowest bits.
     private static final int VARYING_OF_TIME = 1;
     private static final int VARYING_OF_BIRTH = 3;
     private static final int VARYING_OF_KEY = 3;
@@ -84,10 +85,11 @@ final class Packer {
 
     /** Takes the room for the table of values, and what tells whether all servers that may open this folder can unpack. */
     Packer(long tableBytes, Sizes sizes, BooleanSupplier mayPack) {
- longValueBytes = sizes.of(Size.LONG_HISTORY_VALUE_BYTES);
+        longValueBytes = sizes.of(Size.LONG_HISTORY_VALUE_BYTES);
         this.mayPack = mayPack;
- keptBytes = (int) (tableBytes / 4);
-        valuesInFiles = new long[Integer.highestOneBit((int) Math.max(1, Math.min(MAX_FILE_SLOTS, tableBytes / Long.BYTES)))];
+        keptBytes = (int) (tableBytes / 4);
+        valuesInFiles =
+                new long[Integer.highestOneBit((int) Math.max(1, Math.min(MAX_FILE_SLOTS, tableBytes / Long.BYTES)))];
     }
 
     static Packer leavingPlain() {
@@ -121,7 +123,8 @@ final class Packer {
             long hash = in.readLong();
             int inPlain = in.readInt();
             int inPacked = in.readInt();
-            valuesInFiles[(int) hash & (valuesInFiles.length - 1)] = hash << Integer.SIZE | (offset + (isShorter ? inPacked : inPlain));
+            valuesInFiles[(int) hash & (valuesInFiles.length - 1)] =
+                    hash << Integer.SIZE | (offset + (isShorter ? inPacked : inPlain));
         }
         out.clear(keptBytes);
         longValues.clear(keptBytes);
@@ -223,8 +226,9 @@ final class Packer {
                     return;
                 }
                 long entry = valuesInFiles[hash & (valuesInFiles.length - 1)];
-                if (entry >> Integer.SIZE == hash && file.has((int) entry, plain, from, to)) {
-                    writeFrame(from, to, Source.FILE).writeVarint((int) entry);
+                int offset = (int) entry;
+                if (entry >> Integer.SIZE == hash && file.has(offset, plain, from, to)) {
+                    writeFrame(from, to, Source.FILE).writeVarint(offset);
                     return;
                 }
             }

@@ -42,10 +42,12 @@ final class Segment {
         static Extent of(int offset, int length, Block stored) {
             Slice records = stored.records();
             if (!Packed.is(stored)) {
-                return new Extent(offset, length, length, stored.summary(), TimesOfDay.of(HistoryRecord.readAll(records)));
+                return new Extent(
+                        offset, length, length, stored.summary(), TimesOfDay.of(HistoryRecord.readAll(records)));
             }
             Packed head = Packed.read(records.reader());
-            return new Extent(offset, length, length - records.length() + head.plainBytes(), stored.summary(), head.times());
+            return new Extent(
+                    offset, length, length - records.length() + head.plainBytes(), stored.summary(), head.times());
         }
     }
 
@@ -163,7 +165,8 @@ final class Segment {
 
     /** Nothing here changes if the write fails. */
     void append(List<Block> blocks, Packer packer) throws IOException {
-        ByteWriter room = packer.roomFor(blocks.stream().mapToInt(Block::usualBytes).sum());
+        ByteWriter room =
+                packer.roomFor(blocks.stream().mapToInt(Block::usualBytes).sum());
         List<Extent> added = new ArrayList<>();
         try (Disk.File file = disk.open(name)) {
             var destination = new Appending(file, room, added);
@@ -216,7 +219,8 @@ final class Segment {
             int length = to - from;
             int inRoom = offset - bytes;
             if (inRoom >= 0) {
-                return length <= room.size() - inRoom && Arrays.equals(room.array(), inRoom, inRoom + length, array, from, to);
+                return length <= room.size() - inRoom
+                        && Arrays.equals(room.array(), inRoom, inRoom + length, array, from, to);
             }
             return length <= bytes - offset && Arrays.equals(read(file, offset, length), 0, length, array, from, to);
         }
@@ -288,10 +292,12 @@ final class Segment {
         Packer unchanged = Packer.leavingPlain();
         for (Extent extent : scan(disk, name)) {
             // Only a block of idle batches can reach past the end of one.
-            copy.append(read(extent, false).stream()
-                    .filter(block -> block.summary().after() < sequence)
-                    .map(block -> new Block(block.summary().within(0, sequence), block.records()))
-                    .toList(), unchanged);
+            copy.append(
+                    read(extent, false).stream()
+                            .filter(block -> block.summary().after() < sequence)
+                            .map(block -> new Block(block.summary().within(0, sequence), block.records()))
+                            .toList(),
+                    unchanged);
         }
         copy.sync();
     }
@@ -333,7 +339,8 @@ final class Segment {
 
     private List<Block> read(Extent extent, boolean unpacks) throws IOException {
         try (Disk.File file = disk.open(name)) {
-            Packed.Earlier earlier = (offset, target, position, length) -> file.read(offset, ByteBuffer.wrap(target, position, length));
+            Packed.Earlier earlier =
+                    (offset, target, position, length) -> file.read(offset, ByteBuffer.wrap(target, position, length));
             List<Block> blocks = new ArrayList<>();
             long sequence = extent.summary.after();
             for (Block block : Block.readAll(Slice.of(read(file, extent.offset, extent.length)))) {
@@ -405,7 +412,7 @@ final class Segment {
                     new Extent(
                             before.offset,
                             before.length + next.length,
- before.plainBytes + next.plainBytes,
+                            before.plainBytes + next.plainBytes,
                             before.summary.plus(next.summary),
                             before.times.plus(next.times)));
         }

@@ -187,7 +187,8 @@ class PackerTest {
         var object = new ByteWriter();
         for (int left = random.nextInt(random.nextInt(30) == 0 ? 100 : 5); left > 0; left--) {
             object.writeString("a".repeat(random.nextInt(12)) + random.nextInt(3) + "z".repeat(random.nextInt(12)));
-            object.writeBytes(random.nextBoolean() ? values.get(random.nextInt(values.size())) : bytes(random.nextInt(4)));
+            object.writeBytes(
+                    random.nextBoolean() ? values.get(random.nextInt(values.size())) : bytes(random.nextInt(4)));
         }
         return object.toArray();
     }
