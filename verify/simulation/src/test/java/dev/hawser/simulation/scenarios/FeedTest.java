@@ -23,11 +23,11 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.history.HistorySettings;
-import dev.hawser.kernel.wire.Versions;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -209,7 +209,8 @@ class FeedTest extends FeedStory {
         SharedMap<String, String> blobs = client.share("share0").map("blobs", String.class);
         for (int i = 0; i < 40; i++) {
             String key = "key" + story.audit.uniqueValue();
-            story.await(client.hawser().runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, key, "x".repeat(2_000))));
+            story.await(client.hawser()
+                    .runAsync(TransactionOptions.DEFAULT, tx -> blobs.put(tx, key, "x".repeat(2_000))));
         }
         story.passMillis(500);
         return store.disk().bytesOfHistory() - before;
