@@ -206,7 +206,7 @@ final class AttemptScheduler implements Bundles.Host {
             answer.accept(Voter.onReadOnlyOfOldRound());
             return;
         }
-        long time = Math.max(order.time(), order.isAlone() ? state.last() + 1 : 0);
+        long time = Math.max(order.time(), order.isAlone() ? batcher.lastDecidedTime() + 1 : 0);
         check(new Check(lane, id, 0), attempt, message.movedIn(), time, answer);
     }
 

@@ -118,6 +118,11 @@ public final class Decider {
         return batchCount;
     }
 
+    /** Returns a time that no commit of the batches so far lies above. A follower may confirm those before this leader has applied them. */
+    public long lastDecidedTime() {
+        return decided.last;
+    }
+
     /** Tells whether a key with this hash may have been written by a batch that is not yet applied. */
     public boolean mayHaveUnappliedWrite(int share, int keyHash) {
         return decided.mayBeWrittenAfter(share, keyHash, applied.last);
