@@ -206,6 +206,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
 | [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
+| [A call that only read got a time below that of an earlier, confirmed commit](a-reader-gets-a-time-below-a-confirmed-commit.md) | the simulation | wrong answer | fixed |
 | [A recovered cluster keeps an old version, and `history --until` hides its loss](a-recovered-cluster-keeps-an-old-version.md) | history-until-hides-a-loss-before-the-switch | wrong answer | fixed |
 | [A recovery says that nothing is lost though no sealed folder has the history](a-recovery-says-that-nothing-is-lost-without-any-history.md) | none | wrong answer | fixed |
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
