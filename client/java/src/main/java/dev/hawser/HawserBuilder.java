@@ -156,6 +156,7 @@ public final class HawserBuilder {
                         trustedCertificates,
                         executor,
                         ClientExecutors.forBlocking(),
+ClientExecutors.forFolds(),
                         learnsGateways,
                         takesShortcuts,
                         operator,

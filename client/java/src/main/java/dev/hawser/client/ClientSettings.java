@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param trustedCertificates a PEM file, or null to trust what the JVM trusts
  * @param executor runs the bodies of asynchronous transactions, and completes futures
  * @param spareExecutor asks for tokens and ends overdue calls, which must go on whatever holds the other up
+ * @param foldExecutor merges the changes of busy shares into their copies
  * @param learnsGateways whether the gateways that the cluster names may be tried when the given ones fail
  * @param takesShortcuts whether turns on hot keys are asked for at once, and through their leaders' servers
  * @param operator whether sessions are an operator's
@@ -29,6 +30,7 @@ public record ClientSettings(
         @Nullable Path trustedCertificates,
         Executor executor,
         Executor spareExecutor,
+        Executor foldExecutor,
         boolean learnsGateways,
         boolean takesShortcuts,
         boolean operator,
@@ -52,6 +54,7 @@ public record ClientSettings(
                 trustedCertificates,
                 wrap.apply(executor),
                 wrap.apply(spareExecutor),
+wrap.apply(foldExecutor),
                 learnsGateways,
                 takesShortcuts,
                 operator,

@@ -73,7 +73,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
         inbox = new Inbox(loop, this::flush);
         completions = new Completions(loop, settings.executor());
         wakeups = new Wakeups(loop);
-        views = new Views(loop, connection, inbox, settings.executor(), this);
+        views = new Views(loop, connection, inbox, settings.foldExecutor(), this);
         intake = new Intake(views, connection, this::isOpening);
         shortcuts = new Shortcuts(settings.takesShortcuts(), loop, dialer, connection, intake, this);
         watchers = new Watchers(inbox, views::isDroppingRanges);

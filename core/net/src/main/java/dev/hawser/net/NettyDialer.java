@@ -1,5 +1,6 @@
 package dev.hawser.net;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.channel.Addresses;
@@ -17,6 +18,14 @@ import org.jspecify.annotations.Nullable;
 /** Makes links over TCP, with or without TLS. Used on its loop only. */
 public final class NettyDialer implements Dialer {
     private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+    /** A frame that does not fit its buffer takes a second system call. */
+    private static final int LEAST_READ_BYTES = 8 << 10;
+
+    private static final int MOST_READ_BYTES = 64 << 10;
+
+    /** A download must let the loop's tasks and other channels have their turn. */
+    private static final int READS_PER_PASS = 2;
 
     private final NettyLoop loop;
     private final @Nullable SSLContext tls;
@@ -41,6 +50,8 @@ public final class NettyDialer implements Dialer {
 
     private void connect(InetSocketAddress address, NettyLink link) {
         Future<Channel> connecting = Sockets.connect(loop.eventLoop(), address, CONNECT_TIMEOUT_MILLIS, pipeline -> {
+            var reads = new AdaptiveRecvByteBufAllocator(LEAST_READ_BYTES, LEAST_READ_BYTES, MOST_READ_BYTES);
+            pipeline.channel().config().setRecvByteBufAllocator(reads.maxMessagesPerRead(READS_PER_PASS));
             if (tls != null) {
                 pipeline.addLast(Tls.clientHandler(tls, address));
             }

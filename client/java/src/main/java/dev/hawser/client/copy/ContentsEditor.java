@@ -102,7 +102,8 @@ public final class ContentsEditor {
         }
         takeEarlyFold();
         if (tail != null && earlyFold == null && isDueForHelper(tail)) {
-            earlyFold = EarlyFold.start(tail, helper);
+            judgeLoad();
+            earlyFold = EarlyFold.start(tail, Math.min(tail.capacityBytes() * GROWTH, longestTailBytes()), helper);
         }
         return tail == null ? new Contents(base) : new Contents(tail);
     }
@@ -118,19 +119,16 @@ public final class ContentsEditor {
             return false;
         }
         earlyFold = null;
-        Pages pages = tail == null ? null : ended.pagesOf(tail);
-        if (tail == null || pages == null) {
+        Tail rest = tail == null ? null : ended.successorOf(tail);
+        if (tail == null || rest == null) {
             return false;
         }
-        judgeLoad();
-        int capacityBytes = Math.min(tail.capacityBytes() * GROWTH, longestTailBytes());
-        Tail rest = tail.restAfter(ended.count(), pages, capacityBytes);
-        if (rest == null) {
+        if (!tail.passOnAfter(ended.count(), rest)) {
             fold();
             return true;
         }
         rest.scanned = tail.scanned;
-        base = pages;
+        base = rest.base();
         tail = rest;
         reach = 1;
         return true;

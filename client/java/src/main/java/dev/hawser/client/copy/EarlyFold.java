@@ -7,20 +7,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The fold of a tail as far as it had got, on another thread, while the loop goes on appending. */
 final class EarlyFold implements Runnable {
-    /** The helper is the application's, and may be stuck. What waits for it must not keep an old copy alive. */
+    /** The helper may be far behind. What waits for it must not keep an old copy alive. */
     private final WeakReference<Tail> tail;
 
     private final int count;
-    private volatile @Nullable Pages pages;
+    private final int nextCapacityBytes;
+    private volatile @Nullable Tail next;
     private volatile boolean over;
 
-    private EarlyFold(Tail tail) {
+    private EarlyFold(Tail tail, int nextCapacityBytes) {
+        this.nextCapacityBytes = nextCapacityBytes;
         this.tail = new WeakReference<>(tail);
         count = tail.count();
     }
 
-    static EarlyFold start(Tail tail, Executor helper) {
-        var fold = new EarlyFold(tail);
+    static EarlyFold start(Tail tail, int nextCapacityBytes, Executor helper) {
+        var fold = new EarlyFold(tail, nextCapacityBytes);
         try {
             helper.execute(fold);
         } catch (RejectedExecutionException fullOrShutDown) {
@@ -35,7 +37,7 @@ final class EarlyFold implements Runnable {
         Tail wanted = tail.get();
         if (wanted != null) {
             // A woken body is often put on this core, and would wait out the fold while a whole queue waits for it.
-            pages = wanted.fold(count, Thread::yield);
+            next = new Tail(wanted.fold(count, Thread::yield), nextCapacityBytes);
         }
         over = true;
     }
@@ -43,6 +45,7 @@ final class EarlyFold implements Runnable {
     /** Says that the loop has gone on without it. */
     void abandon() {
         tail.clear();
+        next = null;
     }
 
     /** Tells whether the helper has got to it, or has refused it. */
@@ -55,9 +58,9 @@ final class EarlyFold implements Runnable {
         return count;
     }
 
-    /** Returns the result, or null if there is none for this tail. */
+    /** Returns an empty tail on the folded pages, or null if there is none for this tail. */
     @Nullable
-    Pages pagesOf(Tail current) {
-        return current.equals(tail.get()) ? pages : null;
+    Tail successorOf(Tail current) {
+        return current.equals(tail.get()) ? next : null;
     }
 }

@@ -112,17 +112,15 @@ final class Tail {
         return Math.max(usedBytes, count * BYTES_PER_NOTE) >= changes.length - marginBytes;
     }
 
-    /** Returns a tail with all but the first changes, on the pages that those lead to, or null if they don't fit. */
-    @Nullable
-    Tail restAfter(int foldedCount, Pages pages, int capacityBytes) {
-        var rest = new Tail(pages, capacityBytes);
+    /** Appends all but its first changes to another tail, and tells whether they fit. */
+    boolean passOnAfter(int foldedCount, Tail next) {
         var change = new ChangeCursor();
         for (int number = foldedCount + 1; number <= count; number++) {
-            if (!rest.append(moveTo(change, number))) {
-                return null;
+            if (!next.append(moveTo(change, number))) {
+                return false;
             }
         }
-        return rest;
+        return true;
     }
 
     /** Appends a change, or returns false if there is no room. */

@@ -53,6 +53,9 @@ final class FormReports {
 
     /** Must be called only for a frame of the main session that ends at the received view, or beyond. */
     void apply(Consumer<LiveShare> onChanged) {
+        if (unapplied.isEmpty() && answers.isEmpty()) {
+            return;
+        }
         unapplied.forEach((share, report) -> {
             if (share.standing != LiveShare.Standing.ASIDE && share.meetForms(report.inUse(), report.unused())) {
                 onChanged.accept(share);
@@ -74,7 +77,7 @@ final class FormReports {
     void onFrame(long probe) {
         answers.clear();
         questions.removeIf(question -> !question.share.copy().excusesStraysFrom(question.form));
-        if (questions.stream().allMatch(question -> question.share.unavailable)) {
+        if (questions.isEmpty() || questions.stream().allMatch(question -> question.share.unavailable)) {
             awaitedProbe = 0;
             asked.clear();
         } else if (probe >= awaitedProbe) {

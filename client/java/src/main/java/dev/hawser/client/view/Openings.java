@@ -148,7 +148,7 @@ public final class Openings {
 
     /** Takes a new view, of which only the time and age may be new. */
     public void onView(boolean changed) {
-        if (waiting.stream().anyMatch(Opening::isViewFreshAtLast)) {
+        if (!waiting.isEmpty() && waiting.stream().anyMatch(Opening::isViewFreshAtLast)) {
             // The notice of a deletion comes just behind its frame.
             loop.execute(() -> {
                 waiting.forEach(opening -> opening.awaitsFreshView &= !opening.isViewFreshAtLast());

@@ -101,6 +101,10 @@ public abstract sealed class OrderedMap<V> permits Tree, TreeEditor {
     }
 
     private static @Nullable Object floor(Node node, byte[] key) {
+        // This comes first, so that a node's two arrays are fetched from memory together.
+        if (node.slots.length == 0) {
+            return null;
+        }
         if (node.leaf) {
             int found = PackedKeys.search(node.keys, 0, key);
             int index = found >= 0 ? found : -found - 2;

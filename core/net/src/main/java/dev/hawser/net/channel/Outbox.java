@@ -1,5 +1,6 @@
 package dev.hawser.net.channel;
 
+import io.netty.handler.ssl.SslHandler;
 import dev.hawser.kernel.bytes.Slice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -96,8 +97,18 @@ public final class Outbox {
     /** Starts sending. Until now messages have only been queued. */
     public void sendTo(Channel channel) {
         this.channel = channel;
-        direct = framing == Framing.NONE ? null : Sockets.directWriter(channel);
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        if (tls == null || tls.handshakeFuture().isDone()) {
+            chooseWriter();
+        } else {
+            // In a task, as the handler has yet to encrypt what was written during the handshake.
+            tls.handshakeFuture().addListener(done -> channel.eventLoop().execute(this::chooseWriter));
+        }
         flushSoon();
+    }
+
+    private void chooseWriter() {
+        direct = channel == null || framing == Framing.NONE ? null : Sockets.directWriter(channel);
     }
 
     /** Drops the messages and forgets the channel. */
