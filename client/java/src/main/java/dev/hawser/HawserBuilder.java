@@ -156,7 +156,7 @@ public final class HawserBuilder {
                         trustedCertificates,
                         executor,
                         ClientExecutors.forBlocking(),
-ClientExecutors.forFolds(),
+                        ClientExecutors.forFolds(),
                         learnsGateways,
                         takesShortcuts,
                         operator,

@@ -54,7 +54,7 @@ public record ClientSettings(
                 trustedCertificates,
                 wrap.apply(executor),
                 wrap.apply(spareExecutor),
-wrap.apply(foldExecutor),
+                wrap.apply(foldExecutor),
                 learnsGateways,
                 takesShortcuts,
                 operator,

@@ -71,7 +71,7 @@ abstract class ClientStory {
                 null,
                 task -> executor.execute(task),
                 task -> spareExecutor.execute(task),
-task -> executor.execute(task),
+                task -> executor.execute(task),
                 learnsGateways,
                 true,
                 false,

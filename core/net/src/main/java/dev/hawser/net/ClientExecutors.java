@@ -1,11 +1,11 @@
 package dev.hawser.net;
 
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +20,12 @@ public final class ClientExecutors {
     private static final Set<Thread> STARTED =
             Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
     private static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, 0, TimeUnit.MINUTES, new SynchronousQueue<>(), body -> newThread(body, "hawser-worker"));
+            0,
+            Integer.MAX_VALUE,
+            0,
+            TimeUnit.MINUTES,
+            new SynchronousQueue<>(),
+            body -> newThread(body, "hawser-worker"));
     private static final Executor WORK =
             new WorkerPool(Math.max(2, Runtime.getRuntime().availableProcessors()), THREADS);
 
@@ -32,7 +37,12 @@ public final class ClientExecutors {
     private static ThreadPoolExecutor folders() {
         int size = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_FOLDER);
         var pool = new ThreadPoolExecutor(
-                size, size, 1, TimeUnit.NANOSECONDS, new LinkedBlockingQueue<>(), body -> newThread(body, "hawser-folder"));
+                size,
+                size,
+                1,
+                TimeUnit.NANOSECONDS,
+                new LinkedBlockingQueue<>(),
+                body -> newThread(body, "hawser-folder"));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -1,6 +1,5 @@
 package dev.hawser.net;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.channel.Addresses;
@@ -9,6 +8,7 @@ import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
 import dev.hawser.net.channel.Preamble;
 import dev.hawser.net.channel.Sockets;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.Future;
 import java.net.InetSocketAddress;

@@ -1,9 +1,9 @@
 package dev.hawser.net.channel;
 
-import io.netty.handler.ssl.SslHandler;
 import dev.hawser.kernel.bytes.Slice;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;

@@ -61,7 +61,8 @@ public final class SimulatedClient {
         Loop connection = process.newLoop("connection", LOOP_LAG_MICROS);
         Executor bodies = bodyLagMicros == 0 ? Runnable::run : process.newLoop("bodies", bodyLagMicros);
         var settings = new ClientSettings(
-                gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, bodies, bodies, true, true, operator, tuning);
+                gateways, DEADLINE, DEADLINE, () -> "", false, null, bodies, bodies, bodies, true, true, operator,
+                tuning);
         Dialer dialer = cluster.links().dialer(process, connection);
         this.hawser = HawserClient.start(
                 settings,

@@ -187,7 +187,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 /* trustedCertificates= */ null,
                 WORKERS,
                 WORKERS,
-ClientExecutors.forFolds(),
+                ClientExecutors.forFolds(),
                 /* learnsGateways= */ false,
                 /* takesShortcuts= */ false,
                 /* operator= */ false,
