@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.store.Understudy;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
@@ -41,16 +42,18 @@ record GroupServices(
         Heap heap,
         Meters meters,
         HistoryService history,
-        List<Loop> helpers)
+        List<Loop> helpers,
+ Understudy understudy)
         implements GroupService.Factory {
 
     @Override
     public GroupService create(GroupEntry group, Loop loop) {
         List<Loop> ownFirst = new ArrayList<>(helpers);
         Collections.rotate(ownFirst, -group.number());
-        return group.number() == Directory.GROUP
-                ? new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths))
-                : new OfStore(new StoreGroup(
+        if (group.number() == Directory.GROUP) {
+            return new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths));
+        }
+        var store = new StoreGroup(
                         group.number(),
                         group.bornAfter(),
                         loop,
@@ -62,7 +65,9 @@ record GroupServices(
                         memory,
                         heap,
                         meters,
-                        history.ofReplica(group.number())));
+                        history.ofReplica(group.number()));
+        store.practiseWith(understudy);
+        return new OfStore(store);
     }
 
     private record OfDirectory(DirectoryMachine machine) implements GroupService {

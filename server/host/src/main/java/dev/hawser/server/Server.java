@@ -1,5 +1,7 @@
 package dev.hawser.server;
 
+import dev.hawser.server.store.Understudy;
+import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -74,6 +76,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code disk-history}: the history's files, and {@code history} its messages;
  *   <li>{@code hub} and {@code lane-N}: the gateway;
  *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
+ *   <li>{@code shadow}: a follower's practice at leading;
  *   <li>{@code stalls}: finding out whether a store gets its processor time;
  *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
  * </ul>
@@ -120,6 +123,7 @@ public final class Server {
     private final @Nullable LocalReplicas replicas;
     private final @Nullable HistoryService history;
     private final @Nullable Gateway gateway;
+    private final @Nullable Shadow shadow;
     private final Shutdown shutdown;
     private final Heap heap;
     private final HeapWatch heapWatch;
@@ -201,6 +205,8 @@ public final class Server {
         host = self.store() ? openLogs(settings, world, soleGroups) : null;
         witnesses = new Witnesses(
                 control, courier, clock, new WitnessFile(world.disk(), diskChores), host, heartbeats.run());
+        Shadow.Sandbox sandbox = self.store() ? world.sandbox() : null;
+        shadow = sandbox == null ? null : new Shadow(sandbox, settings, world.sizes(), catalog, this::hasRoomForShadow);
         replicas = host != null
                 ? new LocalReplicas(
                         control,
@@ -217,7 +223,8 @@ public final class Server {
                                 heap,
                                 world.meters(),
                                 Objects.requireNonNull(history),
-                                loops(world, "objects-", settings.storeLoops())),
+                                loops(world, "objects-", settings.storeLoops()),
+ shadow == null ? Understudy.NONE : shadow),
                         world.meters(),
                         replicaLimit,
                         witnesses.seenCommits()::remembers,
@@ -451,6 +458,15 @@ public final class Server {
         if (replicas != null) {
             roundTrips.tick();
         }
+    }
+
+    /** Returns how many commits this store has made in practice, to be ready to lead. Any thread may ask. */
+    public long shadowCommits() {
+        return shadow == null ? 0 : shadow.commits();
+    }
+
+    private boolean hasRoomForShadow() {
+        return isReady() && paths.liveness().isRoomy(control.self());
     }
 
     private void onDirectoryLost(int gateway) {

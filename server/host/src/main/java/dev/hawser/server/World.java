@@ -1,5 +1,7 @@
 package dev.hawser.server;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
@@ -17,6 +19,11 @@ public interface World {
      * disk} may block.
      */
     Loop loop(String name);
+
+    /** Returns a place for a store's shadow, or null if it is to have none. It is called at most once, while the server starts. */
+    default Shadow.@Nullable Sandbox sandbox() {
+        return null;
+    }
 
     Mesh mesh();
 

@@ -43,6 +43,14 @@ public enum Size {
 
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     FEED_WINDOW_BYTES(1 << 20),
+    /** A follower whose group commits fewer in ten ticks asks for no sample of its traffic, since cold code would carry those. */
+    SHADOWED_COMMITS(2_000),
+
+    SAMPLE_BYTES(4 << 20),
+
+    /** A shadow that has played so many has had what runs once for each batch compiled too. */
+    WARMING_ATTEMPTS(1_000_000),
+
     QUEUED_COMMANDS(50_000),
     BUNDLED_ATTEMPTS(50_000),
     WAITING_READS(4_096),

@@ -1,5 +1,6 @@
 package dev.hawser.server.host;
 
+import org.slf4j.LoggerFactory;
 import java.util.ServiceLoader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,16 @@ public final class MutingLogProvider implements SLF4JServiceProvider {
 
     private final SLF4JServiceProvider real =
             ServiceLoader.load(SLF4JServiceProvider.class).findFirst().orElseGet(NOP_FallbackServiceProvider::new);
+
+    /** Tells whether this class stands in front of the process's loggers. In an application's process it does not. */
+    static boolean isInUse() {
+        return LoggerFactory.getLogger(MutingLogProvider.class) instanceof MutingLogger;
+    }
+
+    /** Says whether to drop what this thread logs from now on. */
+    static void setMuted(boolean isMuted) {
+        MUTED.set(isMuted);
+    }
 
     /** Drops what this thread logs during the task. */
     static void muted(Callable<?> task) throws Exception {

@@ -2,6 +2,10 @@ package dev.hawser.server.host;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.hawser.server.host.monitor.LiveMeters;
+import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -48,6 +52,7 @@ final class RealWorld implements World, AutoCloseable {
     private final NettyLoop networkLoop;
     private final NettyMesh mesh;
     private final Supplier<String> securityProblem;
+    private @Nullable ShadowThread shadow;
 
     RealWorld(
             ServerConfig config,
@@ -76,6 +81,16 @@ final class RealWorld implements World, AutoCloseable {
             mesh.addLogLoop(loop);
         }
         return loop;
+    }
+
+    /** A toy replica's messages would mislead whoever reads the log, so a server that cannot mute them has no shadow. */
+    @Override
+    public Shadow.@Nullable Sandbox sandbox() {
+        if (!MutingLogProvider.isInUse() || !ServerMain.warmsUp()) {
+            return null;
+        }
+        shadow = new ShadowThread("h" + server + "-shadow");
+        return shadow.sandbox();
     }
 
     private NettyLoop newLoop(String name) {
@@ -171,5 +186,8 @@ final class RealWorld implements World, AutoCloseable {
     @Override
     public void close() {
         loops.values().forEach(NettyLoop::close);
+        if (shadow != null) {
+            shadow.close();
+        }
     }
 }

@@ -15,7 +15,7 @@ public final class ServerMain {
     /** The exit status after a mistake that a restart does not mend. */
     public static final int WRONG_CONFIGURATION = 78;
 
-    /** Set to {@code false}, it saves a second or two of processor time at the start, which suits tests. */
+    /** Set to {@code false}, it saves a second or two of processor time at the start, and the shadow's under load, which suits tests. */
     public static final String WARM_UP_PROPERTY = "hawser.warmUp";
 
     private static final int FAILED = 70;
@@ -37,7 +37,7 @@ public final class ServerMain {
         Logging.configure(config.logLevel());
         resolveNamesAfresh();
         Logger log = LoggerFactory.getLogger(ServerMain.class);
-        if (!"false".equals(System.getProperty(WARM_UP_PROPERTY))) {
+        if (warmsUp()) {
             startWarmUp(log);
         }
         // State that broke a rule must not be saved or sent, so there is no orderly stop after a failure.
@@ -73,6 +73,10 @@ public final class ServerMain {
     private static void resolveNamesAfresh() {
         Security.setProperty("networkaddress.cache.ttl", "0");
         Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    }
+
+    static boolean warmsUp() {
+        return !"false".equals(System.getProperty(WARM_UP_PROPERTY));
     }
 
     private static void startWarmUp(Logger log) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The supervisor's empty commands, which prove that a leader still leads, go through here too. The service never sees them.
  */
-final class ReplicationTimer implements StateMachine {
+public final class ReplicationTimer implements StateMachine {
     private final StateMachine machine;
     private final Loop loop;
     private final Meters meters;
@@ -25,14 +25,14 @@ final class ReplicationTimer implements StateMachine {
     private @Nullable Runnable onProof;
     private boolean leading;
 
-    ReplicationTimer(StateMachine machine, Loop loop, Meters meters) {
+    public ReplicationTimer(StateMachine machine, Loop loop, Meters meters) {
         this.machine = machine;
         this.loop = loop;
         this.meters = meters;
     }
 
     /** Returns the replica through which the service must propose. */
-    Replica timing(Replica replica) {
+    public Replica timing(Replica replica) {
         return new Replica() {
             @Override
             public void propose(byte[] command) {
@@ -130,7 +130,7 @@ final class ReplicationTimer implements StateMachine {
     }
 
     /** Runs the step once a majority has followed this leader since the call. It does nothing while an earlier step waits. */
-    void proveLead(Replica replica, Runnable step) {
+    public void proveLead(Replica replica, Runnable step) {
         if (leading && onProof == null) {
             onProof = step;
             replica.propose(new byte[0]);

@@ -2,6 +2,7 @@ package dev.hawser.server.store;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.server.memory.Size;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -63,7 +64,10 @@ public final class StoreGroup {
     private @Nullable Timer tidying;
     private @Nullable Shares shares;
 
+    private Understudy understudy = Understudy.NONE;
     private long commits;
+    private long commitsAtLastLook;
+    private int termAtLastLook;
     private long denials;
     private int ledTerm;
 
@@ -116,6 +120,17 @@ public final class StoreGroup {
         return new Machine();
     }
 
+    /** Has it get samples of the traffic for the understudy while it follows a busy leader. */
+    public void practiseWith(Understudy given) {
+        understudy = given;
+    }
+
+    /** Gives a shadow's replica its scratch data. */
+    public void startFrom(GroupState scratch) {
+        invariant(replica == null, "a running replica is given scratch data");
+        replaceState(scratch);
+    }
+
     /** Starts serving, in the same pass of the loop as the replica was given the {@link #machine}. */
     public void start(Replica started) {
         replica = started;
@@ -125,6 +140,8 @@ public final class StoreGroup {
                 context.sendToReplica(
                         server,
                         new ToGroup.Version(ask.request(), context.roster().risingVersion()));
+            } else if (message instanceof ToGroup.Traffic piece) {
+                understudy.take(context.group(), server, piece);
             } else if (endedLeader != null) {
                 if (!(message instanceof ToGroup.AskFinalState) || isEndOfHistorySynced.getAsBoolean()) {
                     endedLeader.handle(server, message);
@@ -258,6 +275,7 @@ public final class StoreGroup {
     }
 
     private void tidy() {
+        keepWarm();
         if (following != null && !following.dropLapsedAndIsInUse()) {
             stopFollowing();
         }
@@ -275,6 +293,40 @@ public final class StoreGroup {
             objectBytes = use.objectBytes();
             tail.limitTo((int)
                     Math.min(context.settings().feedTailBytes(), context.heap().roomForEachFeed()));
+        }
+    }
+
+    private void replaceState(GroupState restored) {
+                    objectBytes = 0;
+                    state.catchUp();
+                    state = restored;
+                    indexer.stop();
+                    indexer = new Indexer(context, state);
+                    stopFollowing();
+                    state.recordIn(history);
+                    state.shareWorkWith(helpers, context.settings().handOverBytes());
+                    noteRetiredGroups();
+                    tail.clear();
+                    countData();
+                    context.clock().onLogged(state.last());
+    }
+
+    /** It is called once in ten ticks. */
+    private void keepWarm() {
+        boolean isBusy = commits - commitsAtLastLook >= context.sizeOf(Size.SHADOWED_COMMITS);
+        commitsAtLastLook = commits;
+        int term = Objects.requireNonNull(replica).status().term();
+        boolean isNewTerm = term != termAtLastLook;
+        termAtLastLook = term;
+        if (isNewTerm || (isBusy && leader != null)) {
+            understudy.standAside();
+        } else if (isBusy
+                && mayFeedAsFollower()
+                && context.roster().clusterVersion() >= ToGroup.AskTraffic.FIRST_VERSION) {
+            int bytes = understudy.bookSample();
+            if (bytes > 0) {
+                context.sendToGroup(context.group(), new ToGroup.AskTraffic(bytes));
+            }
         }
     }
 
@@ -388,18 +440,7 @@ public final class StoreGroup {
                 @Override
                 public void install(long index) {
                     invariant(leader == null, "a leader is given a checkpoint");
-                    objectBytes = 0;
-                    state.catchUp();
-                    state = restored.finish();
-                    indexer.stop();
-                    indexer = new Indexer(context, state);
-                    stopFollowing();
-                    state.recordIn(history);
-                    state.shareWorkWith(helpers, context.settings().handOverBytes());
-                    noteRetiredGroups();
-                    tail.clear();
-                    countData();
-                    context.clock().onLogged(state.last());
+replaceState(restored.finish());
                 }
             };
         }
@@ -409,6 +450,7 @@ public final class StoreGroup {
             stopLeading();
             stopFollowing();
             ledTerm = term;
+            understudy.standAside();
             if (state.isFinal()) {
                 endedLeader = new EndedLeader(context, state, Objects.requireNonNull(replica), term);
                 return;

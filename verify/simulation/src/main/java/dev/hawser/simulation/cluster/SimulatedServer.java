@@ -1,5 +1,6 @@
 package dev.hawser.simulation.cluster;
 
+import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -104,6 +105,10 @@ public final class SimulatedServer {
 
     public boolean isUp() {
         return process.isAlive();
+    }
+
+    public long shadowCommits() {
+        return isUp() && running != null ? running.shadowCommits() : 0;
     }
 
     public boolean isReady() {
@@ -325,6 +330,11 @@ public final class SimulatedServer {
         @Override
         public Loop loop(String name) {
             return owner.newLoop(name, name.startsWith("disk") ? cluster.shape().diskLagMicros() : LOOP_LAG_MICROS);
+        }
+
+        @Override
+        public Shadow.Sandbox sandbox() {
+            return new Shadow.Sandbox(loop("shadow"), Meters.NONE);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.hawser.server.host.warmup;
 
+import dev.hawser.server.shadow.ToyDisk;
+import dev.hawser.server.shadow.ToyMesh;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.world.Mailbox;

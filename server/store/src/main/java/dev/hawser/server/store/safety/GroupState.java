@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Denial;
@@ -95,6 +96,17 @@ public final class GroupState extends GroupView {
     /** Makes an empty state that judges only ids born after the time by itself, as older ones may have been resolved without it. */
     public GroupState(long bornAfter) {
         this.bornAfter = bornAfter;
+    }
+
+    /** Makes a state for a shadow, which no log has led to. It has reached the time, and has had the objects from the start. */
+    public static GroupState holding(Map<Integer, List<Change.Put>> objectsByShare, long last) {
+        var state = new GroupState(0);
+        objectsByShare.forEach((id, puts) -> {
+            ShareObjects share = state.shareToWrite(id);
+            puts.forEach(put -> share.apply(put, 1));
+        });
+        state.last = last;
+        return state;
     }
 
     /** Returns the index of the last batch applied, or 0. */

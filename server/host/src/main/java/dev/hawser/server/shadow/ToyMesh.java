@@ -1,4 +1,4 @@
-package dev.hawser.server.host.warmup;
+package dev.hawser.server.shadow;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
@@ -6,11 +6,14 @@ import dev.hawser.replication.world.Mesh;
 import java.util.Map;
 
 /** One toy server's mesh. The receivers are those of the whole toy cluster. */
-record ToyMesh(int self, Loop loop, Map<Mailbox, Mesh.Receiver> receivers) implements Mesh {
-    private static final long LATENCY_MICROS = 200;
+public record ToyMesh(int self, Loop loop, Map<Mailbox, Mesh.Receiver> receivers) implements Mesh {
+    private static final long LATENCY_MICROS = 500;
 
     @Override
     public void send(Mailbox to, byte[] message) {
+        if (!receivers.containsKey(to)) {
+            return;
+        }
         loop.schedule(LATENCY_MICROS, () -> {
             Receiver receiver = receivers.get(to);
             if (receiver != null) {

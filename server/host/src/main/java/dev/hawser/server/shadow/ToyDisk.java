@@ -1,4 +1,4 @@
-package dev.hawser.server.host.warmup;
+package dev.hawser.server.shadow;
 
 import dev.hawser.replication.world.Disk;
 import java.nio.ByteBuffer;
@@ -9,7 +9,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Files in memory. */
-final class ToyDisk implements Disk {
+public final class ToyDisk implements Disk {
     private final Map<String, Bytes> files = new TreeMap<>();
 
     @Override
@@ -37,10 +37,11 @@ final class ToyDisk implements Disk {
 
     private static final class Bytes implements File {
         private byte[] bytes = new byte[0];
+        private int size;
 
         @Override
         public long size() {
-            return bytes.length;
+            return size;
         }
 
         @Override
@@ -50,15 +51,18 @@ final class ToyDisk implements Disk {
 
         @Override
         public void write(long position, ByteBuffer from) {
-            if (position + from.remaining() > bytes.length) {
+            if (position + from.remaining() > size) {
                 truncate(position + from.remaining());
             }
             from.get(bytes, (int) position, from.remaining());
         }
 
         @Override
-        public void truncate(long size) {
-            bytes = Arrays.copyOf(bytes, (int) size);
+        public void truncate(long newSize) {
+            if (newSize > bytes.length || newSize < size) {
+                bytes = Arrays.copyOf(bytes, (int) (newSize < size ? newSize : Math.max(newSize, 2L * bytes.length)));
+            }
+            size = (int) newSize;
         }
 
         @Override
