@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.store.Understudy;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.StateMachine;
@@ -23,6 +22,7 @@ import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.ShareUse;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.StoreSettings;
+import dev.hawser.server.store.Understudy;
 import dev.hawser.server.store.history.HistoryService;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,7 +43,7 @@ record GroupServices(
         Meters meters,
         HistoryService history,
         List<Loop> helpers,
- Understudy understudy)
+        Understudy understudy)
         implements GroupService.Factory {
 
     @Override
@@ -54,18 +54,18 @@ record GroupServices(
             return new OfDirectory(new DirectoryMachine(courier, clock, control.copy(), loop, paths));
         }
         var store = new StoreGroup(
-                        group.number(),
-                        group.bornAfter(),
-                        loop,
-                        ownFirst,
-                        clock,
-                        paths,
-                        roster,
-                        settings,
-                        memory,
-                        heap,
-                        meters,
-                        history.ofReplica(group.number()));
+                group.number(),
+                group.bornAfter(),
+                loop,
+                ownFirst,
+                clock,
+                paths,
+                roster,
+                settings,
+                memory,
+                heap,
+                meters,
+                history.ofReplica(group.number()));
         store.practiseWith(understudy);
         return new OfStore(store);
     }

@@ -1,7 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.store.Understudy;
-import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -51,6 +49,8 @@ import dev.hawser.server.placement.SlowLeaders;
 import dev.hawser.server.placement.Splitter;
 import dev.hawser.server.placement.StallMeter;
 import dev.hawser.server.placement.Strays;
+import dev.hawser.server.shadow.Shadow;
+import dev.hawser.server.store.Understudy;
 import dev.hawser.server.store.history.HistoryReport;
 import dev.hawser.server.store.history.HistoryService;
 import java.io.IOException;
@@ -224,7 +224,7 @@ public final class Server {
                                 world.meters(),
                                 Objects.requireNonNull(history),
                                 loops(world, "objects-", settings.storeLoops()),
- shadow == null ? Understudy.NONE : shadow),
+                                shadow == null ? Understudy.NONE : shadow),
                         world.meters(),
                         replicaLimit,
                         witnesses.seenCommits()::remembers,

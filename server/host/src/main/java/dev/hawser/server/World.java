@@ -1,7 +1,5 @@
 package dev.hawser.server;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
@@ -10,6 +8,8 @@ import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
+import dev.hawser.server.shadow.Shadow;
+import org.jspecify.annotations.Nullable;
 
 /** All that a {@link Server} gets from outside. A real process and the simulation each provide one. */
 public interface World {

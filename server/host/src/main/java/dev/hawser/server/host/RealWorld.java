@@ -2,10 +2,6 @@ package dev.hawser.server.host;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.hawser.server.host.monitor.LiveMeters;
-import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Silence;
@@ -23,6 +19,7 @@ import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.monitor.TimedDisk;
 import dev.hawser.server.host.security.ServerTls;
 import dev.hawser.server.meters.Meters;
+import dev.hawser.server.shadow.Shadow;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;

@@ -26,7 +26,9 @@ final class ShadowThread implements AutoCloseable {
         if (!hasFailed) {
             hasFailed = true;
             MutingLogProvider.setMuted(false);
-            LOG.warn("The shadow has failed, so this server may be slow for some seconds when it next takes the lead", failure);
+            LOG.warn(
+                    "The shadow has failed, so this server may be slow for some seconds when it next takes the lead",
+                    failure);
             MutingLogProvider.setMuted(true);
             close();
         }

@@ -31,7 +31,8 @@ final class Sample {
         this.group = group;
         this.leader = leader;
         entries = heard.stream()
-                .map(each -> new Entry(each.sender(), each.time(), ToGroup.read(each.message().reader())))
+                .map(each -> new Entry(
+                        each.sender(), each.time(), ToGroup.read(each.message().reader())))
                 .sorted(Comparator.comparingLong(Entry::time))
                 .toList();
         Set<Map.Entry<Integer, Key>> written = new HashSet<>();

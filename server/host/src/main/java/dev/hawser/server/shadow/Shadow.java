@@ -85,7 +85,8 @@ public final class Shadow implements Understudy {
             }
             if (arrivedBytes < sampleBytes) {
                 arrived.addAll(piece.messages());
-                piece.messages().forEach(heard -> arrivedBytes += heard.message().length());
+                piece.messages()
+                        .forEach(heard -> arrivedBytes += heard.message().length());
             }
             if (piece.isLast() && !arrived.isEmpty()) {
                 play(new Sample(group, leader, arrived));

@@ -80,7 +80,14 @@ final class ToyGroup {
                 .withCheckpointsAfter(CHECKPOINT_LOG_BYTES, CHECKPOINT_ENTRIES);
         var paths = new Paths(mesh, loop::nowMicros, stage.settings().silence(), stage.sizes());
         ReplicaHost host = Replication.open(
-                new ToyDisk(), List.of(), new ReplicasMesh(mesh, paths), loop, loop, loop, small, failure -> loop.execute(this::end));
+                new ToyDisk(),
+                List.of(),
+                new ReplicasMesh(mesh, paths),
+                loop,
+                loop,
+                loop,
+                small,
+                failure -> loop.execute(this::end));
         hosts.add(host);
         var seat = new Seat(paths);
         Replica replica = host.start(sample.group, VOTERS, Position.START, loop, seat.timer);

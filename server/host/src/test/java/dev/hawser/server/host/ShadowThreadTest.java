@@ -11,7 +11,8 @@ class ShadowThreadTest {
     void aBrokenInvariantEndsItsThread() throws InterruptedException {
         try (var shadow = new ShadowThread("shadow")) {
             Loop loop = shadow.sandbox().loop();
-            Thread thread = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+            Thread thread =
+                    CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
 
             loop.execute(() -> {
                 throw new AssertionError("a bug in a play");

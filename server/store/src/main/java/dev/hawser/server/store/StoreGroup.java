@@ -2,7 +2,6 @@ package dev.hawser.server.store;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.server.memory.Size;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
@@ -17,6 +16,7 @@ import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.memory.Size;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ClusterClock;
@@ -297,18 +297,18 @@ public final class StoreGroup {
     }
 
     private void replaceState(GroupState restored) {
-                    objectBytes = 0;
-                    state.catchUp();
-                    state = restored;
-                    indexer.stop();
-                    indexer = new Indexer(context, state);
-                    stopFollowing();
-                    state.recordIn(history);
-                    state.shareWorkWith(helpers, context.settings().handOverBytes());
-                    noteRetiredGroups();
-                    tail.clear();
-                    countData();
-                    context.clock().onLogged(state.last());
+        objectBytes = 0;
+        state.catchUp();
+        state = restored;
+        indexer.stop();
+        indexer = new Indexer(context, state);
+        stopFollowing();
+        state.recordIn(history);
+        state.shareWorkWith(helpers, context.settings().handOverBytes());
+        noteRetiredGroups();
+        tail.clear();
+        countData();
+        context.clock().onLogged(state.last());
     }
 
     /** It is called once in ten ticks. */
@@ -440,7 +440,7 @@ public final class StoreGroup {
                 @Override
                 public void install(long index) {
                     invariant(leader == null, "a leader is given a checkpoint");
-replaceState(restored.finish());
+                    replaceState(restored.finish());
                 }
             };
         }

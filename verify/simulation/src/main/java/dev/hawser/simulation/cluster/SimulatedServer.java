@@ -1,6 +1,5 @@
 package dev.hawser.simulation.cluster;
 
-import dev.hawser.server.shadow.Shadow;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -22,6 +21,7 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
+import dev.hawser.server.shadow.Shadow;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Links;

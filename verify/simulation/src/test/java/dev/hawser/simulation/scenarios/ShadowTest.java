@@ -2,13 +2,12 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.simulation.cluster.Wiretap;
-import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import java.util.ArrayList;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +28,8 @@ class ShadowTest {
 
         SimulatedServer leader = story.leaderOf("share0");
         assertThat(leader.shadowCommits()).isZero();
-        // Each has had a sample of 0.3 s, and has played it four times at its own pace. In a burst these few keys are stale.
+        // Each has had a sample of 0.3 s, and has played it four times at its own pace. In a burst these few keys are
+        // stale.
         assertThat(story.cluster.stores())
                 .filteredOn(store -> store != leader)
                 .allSatisfy(store -> assertThat(store.shadowCommits()).isGreaterThan(writers.commits() / 14));
@@ -66,7 +66,8 @@ class ShadowTest {
 
     @Test
     void norIsALeaderThatMayRunTheLastRelease() {
-        var story = new Scenario(Shape.plain(3, 4, 1).with(ReplicationSettings.defaults()), 1, Versions.CLUSTER.oldest());
+        var story =
+                new Scenario(Shape.plain(3, 4, 1).with(ReplicationSettings.defaults()), 1, Versions.CLUSTER.oldest());
         Writers writers = load(story, BUSY_WRITERS);
 
         story.passMillis(8_000);
@@ -85,6 +86,8 @@ class ShadowTest {
     }
 
     private static List<Long> shadowCommits(Scenario story) {
-        return story.cluster.stores().stream().map(SimulatedServer::shadowCommits).toList();
+        return story.cluster.stores().stream()
+                .map(SimulatedServer::shadowCommits)
+                .toList();
     }
 }

@@ -52,7 +52,8 @@ public final class ServerMetrics implements AutoCloseable {
         loops.forEach((name, loop) -> Gauge.builder("hawser.loop.backlog", loop::backlog)
                 .tag("loop", name)
                 .register(registry));
-        FunctionCounter.builder("hawser.shadow.commits", server, Server::shadowCommits).register(registry);
+        FunctionCounter.builder("hawser.shadow.commits", server, Server::shadowCommits)
+                .register(registry);
         count("hawser.mesh.sent", mesh.sent());
         count("hawser.mesh.sent.bytes", mesh.sentBytes());
         count("hawser.mesh.dropped", mesh.dropped());

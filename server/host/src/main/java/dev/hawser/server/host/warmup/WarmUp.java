@@ -1,7 +1,5 @@
 package dev.hawser.server.host.warmup;
 
-import dev.hawser.server.shadow.ToyDisk;
-import dev.hawser.server.shadow.ToyMesh;
 import dev.hawser.kernel.runtime.ManualLoop;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.world.Mailbox;
@@ -13,6 +11,8 @@ import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.host.local.BareWorld;
+import dev.hawser.server.shadow.ToyDisk;
+import dev.hawser.server.shadow.ToyMesh;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
