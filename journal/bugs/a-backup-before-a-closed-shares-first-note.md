@@ -18,6 +18,8 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cost.** No stored format changes. A closed share takes two of the chronicle's 4,096 events.
 
-**What may be left.** Two gaps come from reading the code, and were not tried. A backup that connected before the switch to version 11 learns which shares are closed only once its gateway has told it of the switch. And a closed share that an operator writes before its first note would be restored open.
+**A session from before the switch.** A backup that had connected before the switch to version 11 heard of it only at its gateway's next tick, and until then no answer could say that a share is closed. A gateway now tells of the switch ahead of any answer (`SessionsTest.itHearsOfTheSwitchNoLaterThanWithItsNextAnswer`).
+
+**What is left.** By the code, a closed share that an operator writes with `--as-operator` before its first note is restored open, with only what the operator wrote. It has none of the import's data then. We have not tried this, and a cure would need the filler in the backup's format.
 
 **Test.** `ClosedSharesTest.aClosedShareThatHasNoNoteYetIsNotRestored`, `ContinuousBackupTest.noMomentHasAClosedShareBeforeItsFirstNote` and `ExactMomentsTest.aShareThatWasCreatedClosedAndHasBeenEmptiedIsKept`. The first replaces an expected failure, which demanded that the share come back closed.

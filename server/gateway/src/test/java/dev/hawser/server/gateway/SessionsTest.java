@@ -189,6 +189,22 @@ class SessionsTest {
         assertThat(older.take(ToProcess.Switched.class)).isEmpty();
     }
 
+    /** A backup would else be given a closed share in an answer that cannot say so. */
+    @Test
+    void itHearsOfTheSwitchNoLaterThanWithItsNextAnswer() {
+        scene.catalog.clusterVersion = Versions.CLUSTER.oldest();
+        var process = new ScriptedProcess(scene);
+        process.say(new Hello(ToGateway.VERSION, 0, "", 0, List.of()).speakingUpTo(Versions.CLIENT.newest()));
+        scene.runMillis(510);
+
+        scene.catalog.clusterVersion = Versions.CLUSTER.newest();
+        process.say(new ToGateway.ListShares(1, ""));
+        scene.runMillis(1);
+
+        process.takeOne(ToProcess.ShareNames.class);
+        process.takeOne(ToProcess.Switched.class);
+    }
+
     @Test
     void duringAnUpgradeASessionSpeaksWhicheverVersionTheClusterHasReached() {
         var hello = new Hello(ToGateway.VERSION, 0, "", 0, List.of()).speakingUpTo(Versions.CLIENT.newest());

@@ -46,6 +46,7 @@ final class Session implements Caller, Fetches.Reader {
     private final Outlet outlet;
     private final String address;
     private final Consumer<Problem> dismiss;
+    private final Runnable tellOfSwitch;
     private final Bookmarks bookmarks;
     private final UnopenedWrites unopenedWrites;
     private final FrameStream frames;
@@ -83,7 +84,9 @@ final class Session implements Caller, Fetches.Reader {
             ToGateway.Hello hello,
             List<ShareEntry> shares,
             RoomForShares room,
-            Consumer<Problem> dismiss) {
+            Consumer<Problem> dismiss,
+            Runnable tellOfSwitch) {
+        this.tellOfSwitch = tellOfSwitch;
         this.services = services;
         this.outlet = outlet;
         this.address = address;
@@ -439,6 +442,8 @@ final class Session implements Caller, Fetches.Reader {
 
     @Override
     public void send(ToProcess message) {
+        // An answer may speak of what only the new version has, such as a closed share.
+        tellOfSwitch.run();
         if (message instanceof ToProcess.Failed failed) {
             services.accessLog().onRefused(identity, address, failed.problem());
         } else if (message instanceof ToProcess.Refused refused) {
