@@ -344,7 +344,8 @@ final class Connection implements Link.Listener {
                 gatewaysTold,
                 commitLimitTold,
                 version > hello.version() ? version : 0));
-        session = new Session(number, services, outlet, address, identity, hello, shares, room, this::dismiss, this::tellOfSwitch);
+        session = new Session(
+                number, services, outlet, address, identity, hello, shares, room, this::dismiss, this::tellOfSwitch);
         session.frames().tellOfDeleted(hello.shares(), shares);
         session.askAboutBookmarks();
     }
@@ -442,7 +443,9 @@ final class Connection implements Link.Listener {
 
     /** A session can outlast a rolling upgrade by months, and its process needs the new version for some of its checks. */
     private void tellOfSwitch() {
-        int version = awaitedVersion > versionTold ? Math.min(awaitedVersion, spokenVersions().newest()) : 0;
+        int version = awaitedVersion > versionTold
+                ? Math.min(awaitedVersion, spokenVersions().newest())
+                : 0;
         if (version > versionTold) {
             versionTold = version;
             outlet.speak(version);
