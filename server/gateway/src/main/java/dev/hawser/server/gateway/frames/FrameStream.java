@@ -349,6 +349,7 @@ public final class FrameStream {
     }
 
     private void advance(boolean onBeat) {
+        outlet.setForTurn(!afterFrames.isEmpty());
         if (!writer.canGoOn()) {
             return;
         }
@@ -409,6 +410,7 @@ public final class FrameStream {
     private void moveOn(long newView) {
         view = newView;
         afterFrames.runThrough(view);
+        outlet.setForTurn(!afterFrames.isEmpty());
         hurry.onView(view);
     }
 }

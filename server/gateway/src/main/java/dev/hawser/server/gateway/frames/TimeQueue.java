@@ -37,6 +37,10 @@ final class TimeQueue {
         return waiter;
     }
 
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
     /** Returns the first time waited for, or {@link Alarm#NEVER}. */
     long earliest() {
         return waiters.isEmpty() ? Alarm.NEVER : waiters.first().time;

@@ -43,6 +43,7 @@ public final class Outlet {
     private int pendingReplyBytes;
     private long saidUnavailableAtMicros = Long.MIN_VALUE;
     private int version;
+    private boolean isForTurn;
     private boolean closed;
 
     /** Makes an outlet that runs the task before each flush, as the last chance to add to the packet. */
@@ -150,9 +151,14 @@ public final class Outlet {
         }
     }
 
+    /** Says whether a turn waits for the next frame. Others then wait too, so the frame should not wait for a receipt. */
+    public void setForTurn(boolean isForTurn) {
+        this.isForTurn = isForTurn;
+    }
+
     /** Tells whether frames must wait. */
     public boolean isCongested() {
-        return link.isCongested() || (window != null && window.isFull(pending == null ? 0 : pending.size()));
+        return link.isCongested() || (window != null && window.isFull(pending == null ? 0 : pending.size(), isForTurn));
     }
 
     /** See {@link SendWindow#isSlow}. */

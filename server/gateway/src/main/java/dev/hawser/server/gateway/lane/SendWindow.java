@@ -65,15 +65,15 @@ final class SendWindow {
         slowAfterMicros = silence.microsOf(10);
     }
 
-    /** Tells whether frames must wait, with so many more bytes about to be sent. */
-    boolean isFull(int pendingBytes) {
+    /** Tells whether frames must wait, with so many more bytes about to be sent. One that a turn waits for may take a second window. */
+    boolean isFull(int pendingBytes, boolean isForTurn) {
         long allowedBytes = switch (measuring) {
             case NOT -> limitBytes;
             case DRAINING -> 0;
             // On an empty link, all that is sent at once queues.
             case TIMING -> limitBytes / 2;
         };
-        return sent + pendingBytes - received >= allowedBytes;
+        return sent + pendingBytes - received >= allowedBytes + (isForTurn ? limitBytes : 0);
     }
 
     long partBytes() {

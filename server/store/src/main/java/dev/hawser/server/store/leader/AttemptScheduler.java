@@ -51,6 +51,7 @@ final class AttemptScheduler implements Bundles.Host {
     private final HotKeys hotKeys;
     private final HotObjects hotObjects;
     private final VoteRoutes voteRoutes;
+    private final Runnable recheckSoon;
     private final RecentNoes recentNoes = new RecentNoes();
 
     /** It is sparse, so that a look-up seldom passes another request, which has long left the cache. */
@@ -72,7 +73,9 @@ final class AttemptScheduler implements Bundles.Host {
             WaitingReads reads,
             HotKeys hotKeys,
             HotObjects hotObjects,
-            VoteRoutes voteRoutes) {
+            VoteRoutes voteRoutes,
+            Runnable recheckSoon) {
+        this.recheckSoon = recheckSoon;
         this.voteRoutes = voteRoutes;
         this.hotKeys = hotKeys;
         this.context = context;
@@ -346,7 +349,7 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     private void onDecided(Request request, @Nullable Vote vote) {
-        turns.onApplied(Objects.requireNonNull(request.admitted));
+        turns.release(Objects.requireNonNull(request.admitted));
         if (request.isHot && vote != null && waiting.isEmpty()) {
             // A whole queue waits for the next grant, and only one process for this vote. An attempt that waits may be
             // older, though.
@@ -486,6 +489,10 @@ final class AttemptScheduler implements Bundles.Host {
             if (vote instanceof Vote.Committed && !hasPartners()) {
                 ahead = voteRoutes.sendAhead(lanes.get(0), voted(id, vote));
             }
+            boolean leavesNoMarks = vote instanceof Vote.Committed || vote instanceof Vote.No;
+            if (leavesNoMarks && turns.release(Objects.requireNonNull(admitted))) {
+                recheckSoon.run();
+            }
         }
 
         @Override
@@ -493,7 +500,7 @@ final class AttemptScheduler implements Bundles.Host {
             return id.id().birth()
                     + groups.size()
                     + lanes.get(0).server()
-                    + (admitted == null || admitted.isApplied() ? 0 : 1);
+                    + (admitted == null || admitted.isReleased() ? 0 : 1);
         }
 
         void addLane(Mailbox lane) {

@@ -25,9 +25,6 @@ import java.util.List;
  */
 final class Bundles {
 
-    /** Shares whose ids differ by a multiple of this count as one. */
-    private static final int SHARE_SLOTS = 512;
-
     /** The attempts in a bundle are small, and gateways have limited each identity's, so all of them are one holder of memory. */
     private static final String HOLDER = "bundles";
 
@@ -52,8 +49,6 @@ final class Bundles {
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final PlainAttempts table;
     private final ByteWriter commits = new ByteWriter();
-    private final long[] lastCommitByShare = new long[SHARE_SLOTS];
-    private long lastCommit;
     private int size;
 
     Bundles(GroupContext context, Decider decider, Crowding crowding) {
@@ -102,29 +97,7 @@ final class Bundles {
         }
     }
 
-    long lastCommit() {
-        return lastCommit;
-    }
-
-    /** Tells whether a commit from a bundle, later than the time, may write something that the claims read. */
-    boolean mayWriteAfter(long appliedTime, List<Claim> claims) {
-        for (int i = 0; lastCommit > appliedTime && i < claims.size(); i++) {
-            Claim claim = claims.get(i);
-            if (claim.mode() == Claim.Mode.READ
-                    && lastCommitByShare[claim.share() % SHARE_SLOTS] > appliedTime
-                    && (!(claim.span() instanceof Key key)
-                            || decider.mayHaveUnappliedWrite(claim.share(), key.hashCode()))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private void noteCommit(int row, long time) {
-        lastCommit = time;
-        for (int part = table.firstPart(row); part < table.partsThrough(row); part++) {
-            lastCommitByShare[table.share(part) % SHARE_SLOTS] = time;
-        }
         commits.writeRaw(table.array(row), table.idStart(row), table.attemptIdEnd(row) - table.idStart(row))
                 .writeLong(time);
     }

@@ -1,5 +1,8 @@
 package dev.hawser.server.store.leader;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.server.store.turns.TurnKind;
+import dev.hawser.server.store.safety.Decider;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
@@ -15,8 +18,7 @@ import java.util.List;
 /** Tells lanes what becomes of their turns, and gives {@link Turns} what it needs to know of the rest of its leader. */
 record TurnsHost(
         GroupContext context,
-        GroupState state,
-        Bundles bundles,
+        Decider decider,
         VoteRoutes voteRoutes,
         HotKeys hotKeys,
         Margins margins)
@@ -27,13 +29,37 @@ record TurnsHost(
     }
 
     @Override
-    public long lastUnadmittedCommit() {
-        return bundles.lastCommit();
+    public long unappliedWriteTo(Claim claim) {
+        return decider.unappliedWriteTo(claim.share(), claim.span());
     }
 
     @Override
-    public boolean mayBeWrittenSoon(List<Claim> claims) {
-        return bundles.mayWriteAfter(state.last(), claims);
+    public @Nullable Runnable grantAhead(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+        if (!context.isSoleGroup()) {
+            // The next in line would fetch its other shares too soon.
+            return null;
+        } else if (lane.server() == context.courier().self()) {
+            grant(lane, request, time);
+            return () -> {};
+        }
+        // Another server's hub is fed in haste only along with a grant, so a follower holds that until it has the batch.
+        var ready = new ToLane.TurnReady(request.id(), request.request(), context.group(), time);
+        VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, ready);
+        return ahead == null ? null : () -> voteRoutes.send(lane, ready, ahead);
+    }
+
+    @Override
+    public TurnKind kindOf(Mailbox lane, ToGroup.QueueForTurn request) {
+        // With several groups, a late holder mostly waits for another group, and the next would wait for that too.
+        if (!context.isSoleGroup() || !hotKeys.areWrittenBy(request, nowMicros())) {
+            return TurnKind.ORDINARY;
+        }
+        return lane.server() == context.courier().self() ? TurnKind.HOT_AND_DIRECT : TurnKind.HOT;
+    }
+
+    @Override
+    public void onBegun(TxId id) {
+        context.trace().enter(id, Trace.Stage.LEADER_HOLDER);
     }
 
     @Override
@@ -77,7 +103,6 @@ record TurnsHost(
 
     @Override
     public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
-        context.trace().enter(request.id(), Trace.Stage.LEADER_HOLDER);
         voteRoutes.send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
         if (hotKeys.areWrittenBy(request, nowMicros())) {
             context.courier().flush(new Mailbox(lane.server(), Mailbox.Kind.HUB, 0));

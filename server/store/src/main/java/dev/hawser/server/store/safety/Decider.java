@@ -2,6 +2,8 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
+import dev.hawser.kernel.keys.Span;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
@@ -123,9 +125,12 @@ public final class Decider {
         return decided.last;
     }
 
-    /** Tells whether a key with this hash may have been written by a batch that is not yet applied. */
-    public boolean mayHaveUnappliedWrite(int share, int keyHash) {
-        return decided.mayBeWrittenAfter(share, keyHash, applied.last);
+    /** Returns a time at which a view will hold all writes to the span that are not yet applied. It is only advice, as they may be lost. */
+    public long unappliedWriteTo(int share, Span span) {
+        if (span instanceof Key key) {
+            return decided.mayBeWrittenAfter(share, key.hashCode(), applied.last) ? decided.lastWriteOf(share, key) : 0;
+        }
+        return decided.writes.lastUnappliedWriteIn(share);
     }
 
     /** A batch that is being decided. */

@@ -60,6 +60,7 @@ final class UnappliedWrites {
     /** The unapplied writes to one share. */
     private final class Sorted {
         final List<Long> rows = new ArrayList<>();
+        long latestTime;
         private final TreeEditor<Boolean> keys = new TreeEditor<>();
         private @Nullable ObjectEditor objects;
         private int rowsInKeys;
@@ -182,6 +183,11 @@ final class UnappliedWrites {
         return Math.max(row == UNKNOWN ? sorted(share).keys().timeOf(key) : 0, lastWriteOf(share, key, row));
     }
 
+    /** Returns the time of the share's latest write that is not yet applied, or 0. */
+    long lastUnappliedWriteIn(int share) {
+        return sorted(share).latestTime;
+    }
+
     long lastAppliedWriteOf(int share, Key key) {
         return lastWriteOf(share, key, pending.find(share, key, firstUnappliedRow));
     }
@@ -200,9 +206,9 @@ final class UnappliedWrites {
 
     private Sorted sorted(int share) {
         for (; firstUnsortedRow < pending.rows.end(); firstUnsortedRow++) {
-            sorted.computeIfAbsent(pending.share(firstUnsortedRow), unused -> new Sorted())
-                    .rows
-                    .add(firstUnsortedRow);
+            Sorted ofShare = sorted.computeIfAbsent(pending.share(firstUnsortedRow), unused -> new Sorted());
+            ofShare.rows.add(firstUnsortedRow);
+            ofShare.latestTime = Math.max(ofShare.latestTime, pending.time(firstUnsortedRow));
         }
         return sorted.computeIfAbsent(share, unused -> new Sorted());
     }

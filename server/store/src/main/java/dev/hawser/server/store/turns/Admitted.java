@@ -12,7 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The attempts that are on their way into the log. A turn must wait for those that could spoil it.
+ * The attempts that are on their way into the log. A turn must wait for those that could spoil it. One is <i>released</i> when the leader
+ * knows its fate, or else when its batch has been applied.
  *
  * <p>There may be thousands, and few ever meet a turn. So a plain attempt that leaves no marks is only listed under the hashes of the keys
  * that it writes, and stays encoded. Any other is listed under its shares, and its claims are put into a table when a ticket asks about
@@ -32,14 +33,14 @@ public final class Admitted {
     private final SearchRations rations;
     private long added;
 
-    /** One attempt, from its admission until its batch has been applied. */
+    /** One attempt, from its admission until it is released. */
     public static final class Entry {
         private final long number;
         private final boolean leavesMarks;
         private @Nullable Attempt attempt;
         private @Nullable List<Claim> claimsInTable;
 
-        /** The tickets that wait until it has been applied. */
+        /** The tickets that wait until it is released. */
         final List<Ticket> waiters = new ArrayList<>(0);
 
         private Entry(long number, Command.Validate command) {
@@ -48,7 +49,7 @@ public final class Admitted {
             attempt = command.attempt();
         }
 
-        public boolean isApplied() {
+        public boolean isReleased() {
             return attempt == null;
         }
 
@@ -95,7 +96,7 @@ public final class Admitted {
         }
         entry.claimsInTable = null;
         entry.attempt = null;
-        lists.dropApplied();
+        lists.dropReleased();
     }
 
     /** Returns an attempt that could spoil the ticket's turn, or null. */

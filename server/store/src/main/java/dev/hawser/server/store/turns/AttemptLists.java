@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbered lists of admitted attempts, the latest first, whose links all lie in one ring. Attempts are applied in about the order of
+ * Numbered lists of admitted attempts, the latest first, whose links all lie in one ring. Attempts are released in about the order of
  * their admission. So a link is never taken out of its list: the ring's start passes it, and every list ends there.
  */
 final class AttemptLists {
@@ -52,8 +52,8 @@ final class AttemptLists {
         latestLinks[list] = 0;
     }
 
-    void dropApplied() {
-        while (start < end && entryOf(start).isApplied()) {
+    void dropReleased() {
+        while (start < end && entryOf(start).isReleased()) {
             entries[placeOf(start++)] = null;
         }
     }

@@ -7,7 +7,8 @@
  *   <li><b>Take turns.</b> A transaction that has lost asks for a <b>turn</b> on the keys and ranges that it used, and
  *       on no others. Its <b>rank</b> is the time at which a gateway first saw it, so all groups order turns alike and
  *       none can deadlock. A leader grants turns oldest first, once the earlier attempts on those keys are decided, and
- *       holds off younger attempts that would spoil them. The gateway joins the grants of the turn's groups and
+ *       holds off younger attempts that would spoil them. A grant names the time of the last write that the holder must
+ *       see, and can travel while that write is replicated (journal/decisions/store/three-hops.md). The gateway joins the grants of the turn's groups and
  *       attaches a frame with the latest writes. The holder runs its body again and commits. Turns are advice in a
  *       leader's memory, and only promise 6 rests on them. If a share moves, the gateway queues the waiting ones in its
  *       new group, at their ranks. In a share where over 15% of its attempts lose, a process sends the request along
@@ -17,6 +18,7 @@
  *       only what it adds for the way. The operator sets the limit, a second by default. The leader keeps the lease of
  *       a turn in one group, and the gateway that of a turn in several. A transaction that says that it is long takes
  *       its turn before its body first runs, and has a higher limit. One that overruns the limit and loses is refused.
+ *       A late holder of a hot key is raced by the next ({@code Leases}, journal/decisions/store/late-holders.md).
  *   <li><b>Share the time.</b> A turn is slow if it outlasted the whole lease of a waiting rival, had asked for over
  *       three times as much, and took over three times as long as the turns with short leases have lately done. Its
  *       keys then rest from slow turns for twice as long as it took. Slow requests leave the queue meanwhile, hold

@@ -3,6 +3,10 @@ package dev.hawser.server.store.turns;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.wire.ToGateway.AskTurn;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
@@ -31,6 +35,11 @@ class TurnsTest {
     private final ScriptedGroup group = new ScriptedGroup();
     private final List<TxId> granted = new ArrayList<>();
     private final List<TxId> next = new ArrayList<>();
+    private final List<TxId> overdue = new ArrayList<>();
+    private TurnKind kind = TurnKind.ORDINARY;
+    private long unappliedWrite;
+    private boolean mayGrantAhead;
+    private long grantedTime;
     private long now;
     private Mailbox lane = new Mailbox(1, Mailbox.Kind.LANE, 0);
     private final Turns.Host host = new Turns.Host() {
@@ -42,6 +51,31 @@ class TurnsTest {
         @Override
         public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
             granted.add(request.id());
+            grantedTime = time;
+        }
+
+        @Override
+        public long unappliedWriteTo(Claim claim) {
+            return unappliedWrite;
+        }
+
+        @Override
+        public @Nullable Runnable grantAhead(Mailbox lane, ToGroup.QueueForTurn request, long time) {
+            if (!mayGrantAhead) {
+                return null;
+            }
+            grant(lane, request, time);
+            return () -> {};
+        }
+
+        @Override
+        public TurnKind kindOf(Mailbox lane, ToGroup.QueueForTurn request) {
+            return kind;
+        }
+
+        @Override
+        public void onOverdue(Mailbox lane, ToGroup.QueueForTurn request) {
+            overdue.add(request.id());
         }
 
         @Override
@@ -52,7 +86,7 @@ class TurnsTest {
     private final Turns turns = new Turns(group.state(), host, StoreSettings.DEFAULT, Silence.SHIPPED);
 
     @Test
-    void turnsComeOldestFirstAndOnlyOnceThePreviousAttemptIsApplied() {
+    void turnsComeOldestFirstAndOnlyOnceThePreviousAttemptIsReleased() {
         Attempt first = increment();
         Attempt second = increment();
         Attempt third = increment();
@@ -65,7 +99,7 @@ class TurnsTest {
         turns.grantReady();
         assertThat(granted).containsExactly(first.id());
 
-        turns.onApplied(admitted);
+        turns.release(admitted);
         turns.grantReady();
         assertThat(granted).containsExactly(first.id(), second.id());
     }
@@ -124,6 +158,7 @@ class TurnsTest {
 
     @Test
     void aYoungerTurnInOneGroupRunsItsCourse() {
+        useTurns(1, 0);
         Attempt older = increment();
         Attempt younger = increment();
         queue(younger);
@@ -137,6 +172,7 @@ class TurnsTest {
 
     @Test
     void repeatingARequestWinsNoSecondLease() {
+        useTurns(1, 0);
         Attempt stalled = increment();
         queue(stalled);
         passTime(LEASE_MICROS);
@@ -234,6 +270,7 @@ class TurnsTest {
 
     @Test
     void aHolderWhoseGatewayHasStalledDelaysTheNextOnlyByItsLease() {
+        useTurns(1, 0);
         Attempt stalled = increment();
         Attempt next = increment();
         queue(stalled);
@@ -278,6 +315,91 @@ class TurnsTest {
         passTime(2 * LEASE_MICROS);
 
         assertThat(granted).endsWith(holder.id());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aGrantNamesTheLastDecidedWriteAndItsLeaseStartsOnceThatIsApplied(boolean ahead) {
+        useTurns(1, 0);
+        mayGrantAhead = ahead;
+        unappliedWrite = group.state().last() + 1;
+        Attempt holder = increment();
+        Attempt waiter = increment();
+        queue(holder);
+        queue(waiter);
+
+        passTime(10 * LEASE_MICROS);
+        assertThat(granted).isEqualTo(ahead ? List.of(holder.id()) : List.of());
+
+        group.commit(group.attempt(put(OTHER)));
+        passTime(0);
+        passTime(LEASE_MICROS - 1);
+        assertThat(granted).containsExactly(holder.id());
+        assertThat(grantedTime).isEqualTo(unappliedWrite);
+        passTime(1);
+        assertThat(granted).containsExactly(holder.id(), waiter.id());
+    }
+
+    @Test
+    void aNewLeadersTurnsDoNotRunOutWhileTheWayIsSlow() {
+        useTurns(30, Micros.ofMillis(70));
+
+        assertThat(overdue).isEmpty();
+    }
+
+    @Test
+    void leasesGrowWhenManyHoldersInARowAreLateButHardlyForOne() {
+        useTurns(30, Micros.ofMillis(2));
+        useTurns(1, LIMIT_MICROS);
+        useTurns(1, LEASE_MICROS + Micros.ofMillis(6));
+        assertThat(overdue).hasSize(2);
+
+        useTurns(30, Micros.ofMillis(70));
+        overdue.clear();
+        useTurns(10, Micros.ofMillis(70));
+        assertThat(overdue).isEmpty();
+    }
+
+    @Test
+    void aLateHolderOfAHotKeyIsRacedAndMayStillWin() {
+        kind = TurnKind.HOT_AND_DIRECT;
+        useTurns(30, Micros.ofMillis(2));
+        Attempt late = increment();
+        Attempt racer = increment();
+        queue(late, Scope.ONE_GROUP, AskTurn.SPARE_LEASE_MICROS + Micros.ofMillis(3), Long.MAX_VALUE);
+        queue(racer);
+
+        passTime(Micros.ofMillis(4) - 1);
+        assertThat(granted).containsExactly(late.id());
+        passTime(1);
+
+        assertThat(granted).containsExactly(late.id(), racer.id());
+        assertThat(turns.holdOff(late, false)).isNull();
+        assertThat(overdue).as("its lane still gives its attempt the quick way").isEmpty();
+    }
+
+    @Test
+    void aHolderIsNotRacedWithinTheTimeThatItNeeds() {
+        kind = TurnKind.HOT_AND_DIRECT;
+        useTurns(30, Micros.ofMillis(2));
+        Attempt slow = increment();
+        queue(slow);
+        queue(increment());
+
+        passTime(LEASE_MICROS - AskTurn.SPARE_LEASE_MICROS - 1);
+
+        assertThat(granted).containsExactly(slow.id());
+    }
+
+    /** Has holders come one after the other, each of which is back after so long. */
+    private void useTurns(int count, long micros) {
+        for (int turn = 0; turn < count; turn++) {
+            Attempt holder = increment();
+            queue(holder);
+            passTime(micros);
+            use(holder);
+        }
+        granted.clear();
     }
 
     @Test
