@@ -1,6 +1,6 @@
 # A distant holder's grant waits for a receipt
 
-Reports: none. Harm: slowness. State: fixed.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** `SlowHolderTest.besideAFewDistantWritersTheOthersKeepHalfTheirRate`, after a change that did not touch it. With 150 ms each way, 4 of 8 other seeds failed on the code before that change too.
 

@@ -141,6 +141,7 @@ export type ToGateway =
   | { kind: 'narrow'; share: string; ranges: readonly values.KeyRange[]; forms?: readonly values.KeyForm[] }
   | { kind: 'askTurnIfDenied'; id: values.TxId; turn: number; leaseMicros: number; patienceMicros: number }
   | { kind: 'keepLease'; share: string; token: bigint; ends: boolean }
+  | { kind: 'keepUp'; through: number }
   | { kind: 'restoreConsumer'; request: number; backup: bigint; consumer: ConsumerEntry }
   | { kind: 'listClosed'; request: number }
   | { kind: 'endFilling'; request: number; shares: readonly number[] }
@@ -429,6 +430,11 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
       out.bool(value.ends);
       return out;
     }
+    case 'keepUp': {
+      out.byte(140);
+      out.varint(value.through);
+      return out;
+    }
     case 'restoreConsumer': {
       out.byte(151);
       out.varint(value.request);
@@ -484,7 +490,7 @@ export type ToProcess =
   | { kind: 'pulse'; probe: number; time: number; unavailable: number[] }
   | { kind: 'adminReply'; request: number; result: string }
   | { kind: 'gateways'; addresses: string[] }
-  | { kind: 'hotKey'; share: number; key: values.Key; gateway: string }
+  | { kind: 'hotKey'; share: number; key: values.Key; gateway: string; followers?: string[] }
   | { kind: 'adopted'; request: number }
   | { kind: 'closing' }
   | { kind: 'referral'; gateways: string[] }
@@ -512,6 +518,7 @@ export type ToProcess =
   | { kind: 'present'; request: number; history: bigint; earliest: number; latest: number; version: bigint; shares: ListedShare[]; timeOfDayMicros: bigint; closed?: number[] }
   | { kind: 'fetched'; request: number; share: number; generation: number; movedTo: number; extract: Extract }
   | { kind: 'hits'; request: number; hits: Hit[] }
+  | { kind: 'turnGrantedAt'; id: values.TxId; turn: number; rank: bigint; limitMicros: number; view: number }
   | { kind: 'switched'; version: number }
   | { kind: 'closedShares'; request: number; shares: ClosedShare[] }
   | { kind: 'forms'; share: number; inUse: values.KeyForm[]; unused: values.KeyForm[] }
@@ -554,7 +561,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 15:
       return { kind: 'gateways', addresses: input.list((input) => input.string()) };
     case 16:
-      return { kind: 'hotKey', share: input.varint(), key: values.readKey(input), gateway: input.string() };
+      return { kind: 'hotKey', share: input.varint(), key: values.readKey(input), gateway: input.string(), followers: optionals.get(optional, 1, (input) => input.list((input) => input.string())) };
     case 17:
       return { kind: 'adopted', request: input.varint() };
     case 18:
@@ -611,6 +618,8 @@ export function readToProcess(input: Reader): ToProcess {
       return { kind: 'fetched', request: input.varint(), share: input.varint(), generation: input.varint(), movedTo: input.varint(), extract: readExtract(input) };
     case 91:
       return { kind: 'hits', request: input.varint(), hits: input.list((input) => readHit(input)) };
+    case 140:
+      return { kind: 'turnGrantedAt', id: values.readTxId(input), turn: input.varint(), rank: input.bigVarint(), limitMicros: input.varint(), view: input.varint() };
     case 173:
       return { kind: 'switched', version: input.varint() };
     case 180:

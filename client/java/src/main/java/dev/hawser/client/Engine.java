@@ -228,7 +228,12 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             outages.onServed();
             calls.onCommitted(committed);
         } else if (message instanceof ToProcess.TurnGranted granted) {
+            shortcuts.dropEarlyGrant(granted.id());
             calls.onTurnGranted(granted);
+        } else if (message instanceof ToProcess.TurnGrantedAt early) {
+            shortcuts.onEarlyGrant(early);
+        } else if (message instanceof ToProcess.TurnIsNext) {
+            shortcuts.onTurnIsNext();
         } else if (message instanceof ToProcess.Denied denied) {
             calls.onDenied(denied);
         } else if (message instanceof ToProcess.Refused refused) {

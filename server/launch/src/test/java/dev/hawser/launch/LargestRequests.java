@@ -1,5 +1,6 @@
 package dev.hawser.launch;
 
+import dev.hawser.kernel.wire.ToGateway.KeepUp;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -116,6 +117,7 @@ final class LargestRequests {
                             AskForms.class,
                             AskExcerpt.class,
                             Have.class,
+                            KeepUp.class,
                             Close.class,
                             SetAside.class)
                     .contains(kind());
@@ -223,6 +225,7 @@ final class LargestRequests {
                 notice(ask -> new TimeLeft(ask.id, 1, Long.MAX_VALUE)),
                 notice(ask -> new EndTurn(ask.id)),
                 notice(ask -> new Waited(ask.id, MINUTE)),
+                notice(ask -> new KeepUp(0)),
                 notice(ask -> new Acknowledge(ask.id, new Acknowledgement.HeardThrough(ask.time()))),
                 notice(ask -> new Close(ask.share)),
                 notice(ask -> new Have(ask.time())),

@@ -178,6 +178,16 @@ public final class Connection {
         return bookmarks.noteFromShortcut(brought);
     }
 
+    /** Returns how far the process has seen each group, by any session. */
+    public List<SignedBookmark> bookmarks() {
+        return bookmarks.all();
+    }
+
+    /** Tells whether the main session is with this gateway. */
+    public boolean isWith(String address) {
+        return session != null && session.address().equals(address);
+    }
+
     public String token() {
         return tokens.current();
     }

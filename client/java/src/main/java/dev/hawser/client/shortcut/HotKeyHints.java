@@ -1,5 +1,6 @@
 package dev.hawser.client.shortcut;
 
+import java.util.stream.Stream;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
@@ -18,7 +19,11 @@ final class HotKeyHints {
     /** The oldest hint comes first. */
     private final Map<Place, Hint> hints = new LinkedHashMap<>();
 
+    /** Only a sole data group names its followers, so the latest hint speaks for all keys. */
+    private List<String> followers = List.of();
+
     void remember(ToProcess.HotKey hint, long nowMicros) {
+        followers = hint.followers();
         var place = new Place(hint.share(), hint.key());
         if (hints.remove(place) == null && hints.size() == MAX_KEYS) {
             hints.remove(hints.keySet().iterator().next());
@@ -37,9 +42,14 @@ final class HotKeyHints {
         return hint == null ? null : hint.gateway;
     }
 
+    /** Returns the gateways on the servers that follow the hot keys' leader. */
+    List<String> followers() {
+        return hints.isEmpty() ? List.of() : followers;
+    }
+
+    /** Returns all gateways to which a shortcut would help, the leaders' first. */
     List<String> gateways() {
-        return hints.values().stream()
-                .map(Hint::gateway)
+        return Stream.concat(hints.values().stream().map(Hint::gateway), followers().stream())
                 .filter(gateway -> !gateway.isEmpty())
                 .distinct()
                 .toList();
@@ -47,7 +57,7 @@ final class HotKeyHints {
 
     List<Integer> sharesAt(String gateway) {
         return hints.entrySet().stream()
-                .filter(hint -> hint.getValue().gateway.equals(gateway))
+                .filter(hint -> hint.getValue().gateway.equals(gateway) || followers.contains(gateway))
                 .map(hint -> hint.getKey().share)
                 .distinct()
                 .sorted()

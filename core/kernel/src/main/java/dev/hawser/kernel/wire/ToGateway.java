@@ -465,6 +465,17 @@ public sealed interface ToGateway extends Message {
     record Hurry(long time) implements ToGateway {}
 
     /**
+     * From version 11, asks for a frame whenever the gateway has anything newer, as the process is about to have a turn. That lasts for 100
+     * ms at most, and the next such message replaces it.
+     *
+     * @param through the view at which to stop, or 0 if that is not known yet
+     */
+    @Kind(140)
+    record KeepUp(long through) implements ToGateway {
+        public static final int FIRST_VERSION = 11;
+    }
+
+    /**
      * Says how much longer a call awaits the verdict on an attempt. A gateway that holds the attempt back then refuses it in time. Send it
      * once a copy of an attempt has used a tenth of its time unanswered.
      */

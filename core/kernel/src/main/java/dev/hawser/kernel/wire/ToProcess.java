@@ -179,6 +179,19 @@ public sealed interface ToProcess extends Message {
     @Kind(11)
     record TurnGranted(TxId id, int turn, @Big long rank, long limitMicros) implements ToProcess {}
 
+    /**
+     * From version 11, goes ahead of a grant on a hot key, while the last holder's commit is replicated. The turn begins as soon as any
+     * session has brought the view this far. The {@code TurnGranted} that follows is then ignored.
+     */
+    @Kind(140)
+    record TurnGrantedAt(TxId id, int turn, @Big long rank, long limitMicros, long view) implements ToProcess {
+        public static final int FIRST_VERSION = 11;
+
+        public TurnGranted grant() {
+            return new TurnGranted(id, turn, rank, limitMicros);
+        }
+    }
+
     /** Answers {@code Resolve}. The time and the number are those of the attempt that committed, or 0. The number is also 0 if that is not the attempt that was asked about. */
     @Kind(12)
     record Resolved(int request, Resolution resolution, long time, int attempt, Returned returned)
@@ -228,11 +241,16 @@ public sealed interface ToProcess extends Message {
      * Comes ahead of a grant, to say that many processes take turns on a key that the turn writes. It may be ignored.
      *
      * @param gateway where a shortcut to the key's leader would go, or empty if none would help
+     * @param followers the gateways on the servers of the key's two other replicas, which know of a commit before its leader does
      */
     @Kind(16)
-    record HotKey(int share, Key key, String gateway) implements ToProcess {}
+    record HotKey(int share, Key key, String gateway, @OptionalField(1) List<String> followers) implements ToProcess {
+        public HotKey(int share, Key key, String gateway) {
+            this(share, key, gateway, List.of());
+        }
+    }
 
-    /** Tells a shortcut that one of its turns is next in line, so that the process can get its other shares up to date. */
+    /** Says that a turn is next in line, so that the process can get its view up to date. A main session gets it from version 11, for a hot key. */
     @Kind(20)
     record TurnIsNext() implements ToProcess {}
 

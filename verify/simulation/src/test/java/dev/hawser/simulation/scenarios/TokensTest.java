@@ -157,6 +157,7 @@ class TokensTest {
                 new Row(new ToGateway.AskTurnIfDenied(own, 1, 1_000, 1_000), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.EndTurn(admins), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.TimeLeft(admins, 1, 1), NEEDS_NO_RIGHT),
+                new Row(new ToGateway.KeepUp(0), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Waited(admins, 1), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Acknowledge(own, new Acknowledgement.HeardThrough(time)), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Narrow(SHARE, List.of(KeyRange.ORDINARY)), NEEDS_NO_RIGHT),

@@ -48,6 +48,7 @@ public final class FrameStream {
     private final Excerpts excerpts;
     private final DeletionNotices deletions;
     private final Hurry hurry;
+    private final KeepingUp keepingUp;
     private final Cadence cadence;
     private final Probes probes = new Probes();
     private final TimeQueue afterFrames = new TimeQueue();
@@ -96,6 +97,7 @@ public final class FrameStream {
         this.excerpts = new Excerpts(routes, outlet, bookmarks, movedCopies, open);
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
+        this.keepingUp = new KeepingUp(routes, pacer, open, this::hurry);
         this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
         this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::tellProgress, this::finish);
@@ -274,6 +276,16 @@ public final class FrameStream {
         }
     }
 
+    /** See {@link KeepingUp}. The time is the process's own, so no group is asked for it. */
+    public void keepUp(long through) {
+        keepingUp.start(through);
+    }
+
+    /** Tells whether the session's shares are in the only data group, and the hub does not have them up to the time. */
+    public boolean awaitsSoleGroup(long time) {
+        return routes.hub().hasSoleGroup() && open.closed() < time;
+    }
+
     /** Sends a frame that reaches as far as the hub has all the shares. A shortcut with an old view first waits to be told a newer one. */
     public void hurryAllThatIsClosed() {
         hurriesOnceTold = !watches && open.closed() - view > routes.silence().tickMicros();
@@ -320,6 +332,7 @@ public final class FrameStream {
     public void close() {
         beat.cancel();
         hurry.cancel();
+        keepingUp.stop();
         writer.abandon();
         joins.clear();
         open.clear();

@@ -115,7 +115,7 @@ final class FeedSource {
 
     void tick() {
         askedAtMicros = loop.nowMicros();
-        changeTo(progress.isCrowded(loop.nowMicros()) ? best() : LEADER);
+        changeTo(progress.prefersFollower(loop.nowMicros()) ? best() : LEADER);
         if (source != LEADER) {
             replicas.sendToLeader(new ToGroup.FedBy(source, progress.fed().index()));
         }

@@ -32,6 +32,7 @@ public final class GroupProgress {
     private volatile SignedBookmark lastSigned;
     private volatile long busyUntilMicros = Long.MIN_VALUE;
     private volatile long crowdedUntilMicros = Long.MIN_VALUE;
+    private volatile long followerPreferredUntilMicros = Long.MIN_VALUE;
     private volatile boolean isPaced;
     private volatile boolean feedStalled;
     private long highestAskedPoll;
@@ -168,6 +169,15 @@ public final class GroupProgress {
     /** Tells whether the leader has lately asked to be spared packets. */
     boolean isCrowded(long nowMicros) {
         return nowMicros < crowdedUntilMicros;
+    }
+
+    /** Notes that a process waits here for each commit, of which a follower may know before the leader does. */
+    public void preferFollowerUntil(long micros) {
+        followerPreferredUntilMicros = micros;
+    }
+
+    boolean prefersFollower(long nowMicros) {
+        return isCrowded(nowMicros) || nowMicros < followerPreferredUntilMicros;
     }
 
     /** Tells whether it has also asked for attempts to be gathered. */

@@ -44,7 +44,10 @@ public interface Caller {
     boolean isBehindOutside(int group, long time);
 
     /** Passes on that the session's turn is next in line, if the process has a use for that. */
-    void onTurnIsNext();
+    void onTurnIsNext(boolean isHot);
+
+    /** Tells of a turn whose frame cannot be made yet, if the process may get its view sooner from elsewhere. */
+    void grantAhead(ToProcess.TurnGrantedAt grant);
 
     /** Sends all that the process lacks while the last holder's attempt is replicated, so that the grant need carry little more than that. */
     void onTurnIsNear();

@@ -60,6 +60,10 @@ public final class Outlet {
         version = agreed;
     }
 
+    public boolean speaks(int wanted) {
+        return version >= wanted;
+    }
+
     public void send(ToProcess message) {
         if (message instanceof ToProcess.Failed failed && failed.problem().code() == Problem.Code.UNAVAILABLE) {
             saidUnavailableAtMicros = loop.nowMicros();

@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.server.directory.Layout;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
@@ -217,9 +218,7 @@ public final class Lane {
         } else if (message instanceof ToLane.TurnReady ready) {
             services.turns().take(ready);
         } else if (message instanceof ToLane.HotKey hot) {
-            var hint = new ToProcess.HotKey(
-                    hot.share(), hot.key(), services.catalog().gatewayOn(hot.leader()));
-            services.turns().onHotKey(hot.id(), hint, hot.leader() == courier.self());
+            services.turns().onHotKey(hot.id(), hintOf(hot), hot.leader() == courier.self());
         } else if (message instanceof ToLane.TurnIsNext next) {
             services.turns().take(next);
         } else if (message instanceof ToLane.TurnIsNear near) {
@@ -241,6 +240,23 @@ public final class Lane {
         } else if (message instanceof ToLane.Fenced fenced) {
             services.resolver().take(fenced);
         }
+    }
+
+    /** Only among three voters can a follower tell by itself that a batch is committed, and only a sole group's follower feeds a hub. */
+    private ToProcess.HotKey hintOf(ToLane.HotKey hot) {
+        Catalog catalog = services.catalog();
+        Layout layout = catalog.layout();
+        List<Integer> voters = layout == null || !catalog.hasSoleDataGroup()
+                ? List.of()
+                : layout.group(layout.dataGroups().get(0)).wanted();
+        List<String> followers = voters.size() != 3 || !voters.contains(hot.leader())
+                ? List.of()
+                : voters.stream()
+                        .filter(voter -> voter != hot.leader())
+                        .map(catalog::gatewayOn)
+                        .filter(gateway -> !gateway.isEmpty())
+                        .toList();
+        return new ToProcess.HotKey(hot.share(), hot.key(), catalog.gatewayOn(hot.leader()), followers);
     }
 
     private void onMove(int share) {

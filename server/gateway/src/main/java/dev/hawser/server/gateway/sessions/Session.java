@@ -157,6 +157,8 @@ final class Session implements Caller, Fetches.Reader {
         } else if (message instanceof ToGateway.Hurry hurry) {
             // Groups are asked to close the time, and nothing that a process sends may advance theirs.
             frames.hurry(Math.min(hurry.time(), services.routes().clock().now()));
+        } else if (message instanceof ToGateway.KeepUp keepUp) {
+            frames.keepUp(keepUp.through() == 0 ? Long.MAX_VALUE : keepUp.through());
         } else if (message instanceof ToGateway.Waited waited) {
             services.turns().take(turnTaker, waited);
         } else if (message instanceof ToGateway.Leave) {
@@ -195,6 +197,7 @@ final class Session implements Caller, Fetches.Reader {
     int extraItemsOf(ToGateway message) {
         boolean walks = message instanceof ToGateway.Probe
                 || message instanceof ToGateway.Have
+                || message instanceof ToGateway.KeepUp
                 || message instanceof ToGateway.AskExcerpt;
         return walks ? frames.shares().count() / SHARES_PER_ITEM : 0;
     }
@@ -468,7 +471,7 @@ final class Session implements Caller, Fetches.Reader {
             // A shortcut carries only shares that are open.
             return;
         }
-        outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "") : hint);
+        outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "", hint.followers()) : hint);
     }
 
     @Override
@@ -497,9 +500,16 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
-    public void onTurnIsNext() {
-        if (shortcut) {
+    public void onTurnIsNext(boolean isHot) {
+        if (shortcut || (isHot && outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION))) {
             send(new ToProcess.TurnIsNext());
+        }
+    }
+
+    @Override
+    public void grantAhead(ToProcess.TurnGrantedAt grant) {
+        if (outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION) && frames.awaitsSoleGroup(grant.view())) {
+            send(grant);
         }
     }
 

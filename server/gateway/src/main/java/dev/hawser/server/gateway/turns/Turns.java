@@ -242,15 +242,15 @@ public final class Turns {
     public void onHotKey(TxId id, ToProcess.HotKey hint, boolean isLedHere) {
         Turn turn = turns.get(id);
         if (turn != null) {
-            turn.markHot();
             turn.taker.caller.hint(hint, isLedHere);
+            turn.markHot();
         }
     }
 
     public void take(ToLane.TurnIsNext next) {
         Turn turn = turns.get(next.id());
         if (turn != null) {
-            turn.taker.caller.onTurnIsNext();
+            turn.onNext();
         }
     }
 

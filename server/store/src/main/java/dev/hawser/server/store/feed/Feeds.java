@@ -214,10 +214,9 @@ public final class Feeds {
         }
     }
 
-    /** A hub passes over the shares that it lacks. Sorting them out costs a leader more than a copy for the hub on its own server does. */
+    /** A hub passes over the shares that it lacks. Sorting them out costs a replica more than a copy for the hub on its own server does. */
     private Slice entriesFor(Receiver receiver, FeedStep step) {
-        if (leads
-                && context.isSoleGroup()
+        if (context.isSoleGroup()
                 && receiver.server == context.courier().self()
                 && step.entries().length <= context.sizeOf(Size.FEED_WINDOW_BYTES) / 4) {
             return Slice.of(step.entries());

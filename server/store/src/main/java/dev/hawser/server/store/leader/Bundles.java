@@ -2,8 +2,6 @@ package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.commit.Claim;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.Size;
 import dev.hawser.server.meters.Trace;
@@ -15,7 +13,6 @@ import dev.hawser.server.store.safety.Decider;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import java.util.List;
 
 /**
  * The lanes' bundles that wait for a batch. They are not read until then, so a backlog makes no commit dearer.
@@ -44,16 +41,14 @@ final class Bundles {
     }
 
     private final GroupContext context;
-    private final Decider decider;
     private final Crowding crowding;
     private final Deque<Waiting> queue = new ArrayDeque<>();
     private final PlainAttempts table;
     private final ByteWriter commits = new ByteWriter();
     private int size;
 
-    Bundles(GroupContext context, Decider decider, Crowding crowding) {
+    Bundles(GroupContext context, Crowding crowding) {
         this.context = context;
-        this.decider = decider;
         this.crowding = crowding;
         table = new PlainAttempts(context.group());
     }

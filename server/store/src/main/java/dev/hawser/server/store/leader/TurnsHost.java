@@ -1,8 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import org.jspecify.annotations.Nullable;
-import dev.hawser.server.store.turns.TurnKind;
-import dev.hawser.server.store.safety.Decider;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
@@ -10,18 +7,14 @@ import dev.hawser.server.meters.Trace;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.safety.GroupState;
+import dev.hawser.server.store.safety.Decider;
 import dev.hawser.server.store.turns.HotKeys;
+import dev.hawser.server.store.turns.TurnKind;
 import dev.hawser.server.store.turns.Turns;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Tells lanes what becomes of their turns, and gives {@link Turns} what it needs to know of the rest of its leader. */
-record TurnsHost(
-        GroupContext context,
-        Decider decider,
-        VoteRoutes voteRoutes,
-        HotKeys hotKeys,
-        Margins margins)
+record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, HotKeys hotKeys, Margins margins)
         implements Turns.Host {
     @Override
     public long nowMicros() {
@@ -42,7 +35,8 @@ record TurnsHost(
             grant(lane, request, time);
             return () -> {};
         }
-        // Another server's hub is fed in haste only along with a grant, so a follower holds that until it has the batch.
+        // Another server's hub is fed in haste only along with a grant, so a follower holds that until it has the
+        // batch.
         var ready = new ToLane.TurnReady(request.id(), request.request(), context.group(), time);
         VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, ready);
         return ahead == null ? null : () -> voteRoutes.send(lane, ready, ahead);

@@ -2,12 +2,12 @@ package dev.hawser.server.store.safety;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.PlainParts;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.BundledAttempt;
