@@ -1,6 +1,5 @@
 package dev.hawser.launch;
 
-import dev.hawser.kernel.wire.ToGateway.KeepUp;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
@@ -48,6 +47,7 @@ import dev.hawser.kernel.wire.ToGateway.Hurry;
 import dev.hawser.kernel.wire.ToGateway.Keep;
 import dev.hawser.kernel.wire.ToGateway.KeepLease;
 import dev.hawser.kernel.wire.ToGateway.KeepPosition;
+import dev.hawser.kernel.wire.ToGateway.KeepUp;
 import dev.hawser.kernel.wire.ToGateway.Leave;
 import dev.hawser.kernel.wire.ToGateway.ListClosed;
 import dev.hawser.kernel.wire.ToGateway.ListConsumers;

@@ -1,11 +1,11 @@
 package dev.hawser.client.shortcut;
 
-import java.util.stream.Stream;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that leaders have lately called hot, and where the shortcut to each would go. */

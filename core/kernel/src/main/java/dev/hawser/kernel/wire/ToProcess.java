@@ -244,7 +244,11 @@ public sealed interface ToProcess extends Message {
      * @param followers the gateways on the servers of the key's two other replicas, which know of a commit before its leader does
      */
     @Kind(16)
-    record HotKey(int share, Key key, String gateway, @OptionalField(1) List<String> followers) implements ToProcess {
+    record HotKey(
+            int share,
+            Key key,
+            String gateway,
+            @OptionalField(1) List<String> followers) implements ToProcess {
         public HotKey(int share, Key key, String gateway) {
             this(share, key, gateway, List.of());
         }

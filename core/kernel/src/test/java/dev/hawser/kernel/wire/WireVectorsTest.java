@@ -230,7 +230,9 @@ class WireVectorsTest {
         messages.put("bookmarks", new ToProcess.Bookmarks(BOOKMARKS));
         messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
         messages.put("moved", new ToProcess.Moved(300, 2));
-        messages.put("turnGrantedAt", new ToProcess.TurnGrantedAt(ID, 2, 1_700_000_000_000_000L, 1_000_000, 1_700_000_000_000_001L));
+        messages.put(
+                "turnGrantedAt",
+                new ToProcess.TurnGrantedAt(ID, 2, 1_700_000_000_000_000L, 1_000_000, 1_700_000_000_000_001L));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
@@ -301,7 +303,8 @@ class WireVectorsTest {
         messages.put("referral", new ToProcess.Referral(List.of("127.0.0.1:7400")));
         messages.put("gateways", new ToProcess.Gateways(List.of("127.0.0.1:7400")));
         messages.put("adopted", new ToProcess.Adopted(5));
-        messages.put("hotKeyWithFollowers", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400", List.of("b:7400", "c:7400")));
+        messages.put(
+                "hotKeyWithFollowers", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400", List.of("b:7400", "c:7400")));
         messages.put("hotKey", new ToProcess.HotKey(7, KEY, "127.0.0.1:7400"));
         return messages;
     }

@@ -48,7 +48,8 @@ class ThreeHopsTest {
         begin(3, Versions.CLUSTER.oldest(), false);
         List<Message> seen = watch(message -> message instanceof ToGateway.KeepUp
                 || message instanceof ToProcess.TurnGrantedAt
-                || (message instanceof ToProcess.HotKey hint && !hint.followers().isEmpty()));
+                || (message instanceof ToProcess.HotKey hint
+                        && !hint.followers().isEmpty()));
 
         assertThat(hopsPerHandoff()).isBetween(4.0, 4.5);
         assertThat(seen).isEmpty();
@@ -79,7 +80,8 @@ class ThreeHopsTest {
         story.passMillis(150);
 
         assertThat(attempts).isEmpty();
-        assertThat(crowd.all).allMatch(writer -> writer.client.hawser().snapshot().time() < grantedView);
+        assertThat(crowd.all)
+                .allMatch(writer -> writer.client.hawser().snapshot().time() < grantedView);
         leader.cutPower();
         story.passMillis(2_000);
         crowd.finish();
@@ -147,8 +149,11 @@ class ThreeHopsTest {
 
     private List<Message> watch(Predicate<Message> wanted) {
         List<Message> seen = new ArrayList<>();
-        story.cluster.links().setTap((from, to, fromProcess, bytes) ->
-                Wiretap.unpack(fromProcess, bytes).stream().filter(wanted).forEach(seen::add));
+        story.cluster
+                .links()
+                .setTap((from, to, fromProcess, bytes) -> Wiretap.unpack(fromProcess, bytes).stream()
+                        .filter(wanted)
+                        .forEach(seen::add));
         return seen;
     }
 

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway.sessions;
 
-import dev.hawser.server.directory.Layout;
 import dev.hawser.kernel.bytes.SpareWriters;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
@@ -8,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Layout;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.access.AccessLog;

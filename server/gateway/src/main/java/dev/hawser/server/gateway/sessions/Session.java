@@ -471,7 +471,8 @@ final class Session implements Caller, Fetches.Reader {
             // A shortcut carries only shares that are open.
             return;
         }
-        outlet.sendWithNext(isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "", hint.followers()) : hint);
+        outlet.sendWithNext(
+                isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "", hint.followers()) : hint);
     }
 
     @Override

@@ -9,7 +9,6 @@ import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
-import dev.hawser.server.store.safety.Decider;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;

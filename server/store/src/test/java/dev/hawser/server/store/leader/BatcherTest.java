@@ -47,8 +47,8 @@ class BatcherTest {
             context.settings().maxLagMicros(),
             context.settings().headroomFactor());
     private final Decider decider = new Decider(state, 1);
-    private final Batcher batcher = new Batcher(
-            context, replica, new Stamps(state), decider, new Bundles(context, new Crowding(1)), margins);
+    private final Batcher batcher =
+            new Batcher(context, replica, new Stamps(state), decider, new Bundles(context, new Crowding(1)), margins);
     private final List<Haste> applied = new ArrayList<>();
 
     BatcherTest() {
