@@ -140,10 +140,16 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.#shortcuts.onHint(message);
       case 'excerpt':
         return this.#shortcuts.onExcerpt(message);
+      case 'turnIsNext':
+        return this.#shortcuts.onTurnIsNext();
+      case 'turnGrantedAt':
+        return this.#shortcuts.onEarlyGrant(message);
+      case 'turnGranted':
+        this.#shortcuts.dropEarlyGrant(message.id);
+        return this.calls.onMessage(message);
       case 'committed':
       case 'denied':
       case 'refused':
-      case 'turnGranted':
         return this.calls.onMessage(message);
       case 'bookmarks':
       case 'closing':
@@ -153,7 +159,6 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'outOfTouch':
       case 'packetPart':
       case 'askReceipt':
-      case 'turnIsNext':
       case 'forms':
       case 'formUse':
         return;

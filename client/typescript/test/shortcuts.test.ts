@@ -1,5 +1,6 @@
 import { describe, expect, onTestFinished, test, vi } from 'vitest';
 import { type ConnectOptions, Hawser, type Outcome } from '../src/index.js';
+import { Writer } from '../src/kernel/writer.js';
 import { pass, ScriptedServer, type SentOf, wire } from './support/scripted-cluster.js';
 import { putSlot } from './support/scripted-gateway.js';
 
@@ -73,6 +74,48 @@ const commitOf = (attempt: SentOf<'submit'>, time: number) => [
 ];
 
 describe('a turn on a hot key', () => {
+  /** Has the hint name the successor's server as a follower. */
+  const hintWithFollower = () => {
+    const followers = new Writer().varint(1).string('successor:1').finish();
+    return new Writer().byte(255).bytes(new Writer().varint(1).bytes(followers).finish()).raw(hint().finish());
+  };
+
+  test('begins with the first frame that reaches the view of its early grant, and only once', async () => {
+    const { gateway, leader, successor: follower, rewriteSlot } = await hotYard();
+    await gateway.say(hintWithFollower(), berthThrough(110));
+    await pass(300);
+    await rewriteSlot();
+    const request = leader.take('askTurn');
+
+    await leader.say(hintWithFollower(), wire.turnIsNext());
+    expect(follower.take('keepUp').through).toBe(0);
+    await leader.say(wire.grantedAt(request, 102));
+    expect(follower.take('keepUp').through).toBe(102);
+    await follower.say(end(101));
+    expect(leader.takeAll('submit')).toEqual([]);
+
+    await follower.say(put(102, 'theirs'), end(102));
+    expect(leader.take('submit')).toMatchObject({ snapshot: 102 });
+    await leader.say(put(102, 'theirs'), end(102), wire.granted(request));
+    expect(leader.takeAll('submit')).toEqual([]);
+  });
+
+  test("goes by a follower's shortcut when that leads, which is first given the new era's bookmark", async () => {
+    const { gateway, leader, successor, rewriteSlot } = await hotYard();
+    await gateway.say(wire.bookmark(1n, 5), hintWithFollower());
+    await pass(300);
+
+    await gateway.say(wire.bookmark(2n, 9), end(101));
+    expect([leader.isLinked, successor.isLinked]).toEqual([false, true]);
+    await pass(2100);
+    expect(successor.takeAll('bookmarks').at(-1)?.bookmarks).toMatchObject([{ era: 2n }]);
+    await gateway.say(hint('successor:1'), end(102));
+    await rewriteSlot();
+
+    successor.take('askTurn');
+    expect(successor.dials).toBe(1);
+  });
+
   test('moves back to a shortcut while it waits, at its rank, and keeps that up to date with its view', async () => {
     const { gateway, leader, rewriteSlot } = await hotYard();
     await rewriteSlot();

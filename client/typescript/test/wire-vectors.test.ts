@@ -187,6 +187,7 @@ const toGateway: ToGateway[] = [
   { kind: 'have', view: time },
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },
+  { kind: 'keepUp', through: time },
   { kind: 'waited', id, micros: 1500 },
   { kind: 'probe', number: 128 },
   { kind: 'receipt', bytes: 70_000 },
@@ -207,6 +208,7 @@ const toProcess: ToProcess[] = [
   { kind: 'bookmarks', bookmarks },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'moved', share: 300, group: 2 },
+  { kind: 'turnGrantedAt', id, turn: 2, rank: 9n, limitMicros: 1_000_000, view: time },
   { kind: 'turnIsNext' },
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },
@@ -299,6 +301,7 @@ const toProcess: ToProcess[] = [
   { kind: 'referral', gateways: ['127.0.0.1:7400'] },
   { kind: 'gateways', addresses: ['127.0.0.1:7400'] },
   { kind: 'adopted', request: 5 },
+  { kind: 'hotKey', share: 7, key: 'a', gateway: '127.0.0.1:7400', followers: ['b:7400', 'c:7400'] },
   { kind: 'hotKey', share: 7, key: 'a', gateway: '127.0.0.1:7400' },
 ];
 

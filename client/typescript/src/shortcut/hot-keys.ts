@@ -28,8 +28,16 @@ export class HotKeys {
   /** The oldest hint comes first. */
   readonly #hints = new Map<string, Hint>();
 
+  /** Only a sole data group names its followers, so the latest hint speaks for all keys. */
+  #followers: readonly string[] = [];
+
   get all(): Hint[] {
     return [...this.#hints.values()];
+  }
+
+  /** The gateways on the servers that follow the hot keys' leader. */
+  get followers(): readonly string[] {
+    return this.isEmpty ? [] : this.#followers;
   }
 
   get isEmpty(): boolean {
@@ -37,6 +45,7 @@ export class HotKeys {
   }
 
   remember(hint: Incoming<'hotKey'>): void {
+    this.#followers = hint.followers ?? [];
     this.#hints.delete(nameOf(hint));
     this.#hints.set(nameOf(hint), { ...hint, number: ++this.hintCount, heardAtMs: performance.now() });
     if (this.#hints.size > MAX_KEYS) this.#hints.delete(this.#hints.keys().next().value!);

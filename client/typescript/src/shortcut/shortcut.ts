@@ -5,6 +5,7 @@ import type { Tokens } from '../connection/tokens.js';
 import { Writer } from '../kernel/writer.js';
 import type { Intake } from '../view/intake.js';
 import type { TransactionId } from '../wire/id.js';
+import type { Bookmark } from '../wire/bookmark.js';
 import { encode, type ToGateway } from '../wire/to-gateway.js';
 import type { Incoming, ToProcess } from '../wire/to-process.js';
 
@@ -18,7 +19,7 @@ const BUSY_PATIENCE_TICKS = 2;
 const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
-export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnGranted' | 'hotKey' | 'moved'>;
+export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'moved'>;
 
 /** A grant, and the view that it needs. */
 interface WaitingGrant {
@@ -35,6 +36,9 @@ export interface Surroundings {
   readonly intake: Intake;
   readonly tokens: Tokens;
   readonly awaitsExcerpt: boolean;
+  /** The bookmarks that a shortcut must know before it is sent anything. */
+  readonly bookmarksToShare: readonly Bookmark[];
+  isIdleAtFollower(shortcut: Shortcut): boolean;
   askForExcerpt(): void;
   onAnswer(answer: ShortcutAnswer): void;
   onFailed(shortcut: Shortcut): void;
@@ -68,6 +72,7 @@ export class Shortcut {
   #frameBytes = 0;
   #frameEnd = 0;
   #knownView = 0;
+  #knownBookmarks: readonly Bookmark[] = [];
   #token = '';
   #probes = 0;
   #isProbeOut = false;
@@ -124,7 +129,18 @@ export class Shortcut {
     this.#awaitingView.delete(id);
   }
 
+  /** Has each of the gateway's steps sent at once, up to the view, or with 0 until further notice. */
+  keepUp(through: number): void {
+    this.#tellView();
+    this.send({ kind: 'keepUp', through });
+  }
+
   send(message: ToGateway | Uint8Array): void {
+    const bookmarks = this.around.bookmarksToShare;
+    if (bookmarks.some((bookmark) => !this.#knownBookmarks.includes(bookmark))) {
+      this.#knownBookmarks = bookmarks;
+      this.#session.send(encode({ kind: 'bookmarks', bookmarks: [...bookmarks] }));
+    }
     this.#session.send(message instanceof Uint8Array ? message : encode(message));
   }
 
@@ -206,7 +222,11 @@ export class Shortcut {
       case 'turnIsNext':
         // There is just time for both to arrive. The view keeps the grant's frame short.
         this.#fetchOtherShares();
-        return this.#tellView();
+        this.#tellView();
+        return around.onAnswer(message);
+      case 'turnGrantedAt':
+        this.#awaitingGrant.delete(message.id);
+        return around.onAnswer(message);
       case 'turnGranted':
         return this.#onGrant(message);
       case 'committed':
@@ -262,6 +282,7 @@ export class Shortcut {
     this.#frameEnd = view;
     this.#knownView = Math.max(this.#knownView, view);
     intake.onRuns(runs);
+    if (this.around.isIdleAtFollower(this)) return;
     if (view > intake.received) connection.send({ kind: 'hurry', time: view });
     // Nobody waits for this process now, so there is time to spare the main session the same entries.
     else if (this.carried.size === 0) intake.tellMainSession();

@@ -7,10 +7,14 @@ import type { Attempt } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { ToGateway } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
+import type { Bookmark } from '../wire/bookmark.js';
 import { HotKeys, type ShareKey } from './hot-keys.js';
 import { type AskTurn, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
 
 const MAX_SHORTCUTS = 3;
+const MAX_FOLLOWERS = 2;
+/** A new leader takes some requests to find its hot keys, so for this long a grant without a hint says nothing. */
+const NEW_LEADER_MS = 1000;
 /** An address that has failed is left alone for this long, or up to twice as long. */
 const REST_MS = 2000;
 
@@ -26,7 +30,7 @@ export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';
 /** A browser can seldom reach the addresses that a cluster advertises, and it logs every WebSocket that fails. */
 export function defaultShortcutPolicy(): ShortcutPolicy {
   const { process } = globalThis as { process?: { versions?: { node?: string } } };
-  // So `toAnyGateway` is off by default in a browser. It makes a turn on a hot object four hops long in place of six;
+  // So `toAnyGateway` is off by default in a browser. It makes a turn on a hot object three or four hops long in place of six;
   // the time that this gains was not measured (journal/decisions/typescript/typescript-shortcuts.md). Turn it on if
   // pages can reach every server.
   return process?.versions?.node && typeof document === 'undefined' ? 'toAnyGateway' : 'toGivenGateways';
@@ -40,7 +44,8 @@ export interface ShortcutListener {
 }
 
 /**
- * Keeps a `Shortcut` to each server that leads a hot key, and chooses the way for turns and their attempts.
+ * Keeps a `Shortcut` to each server that leads a hot key, and chooses the way for turns and their attempts. It also keeps one
+ * to each follower that a hint names. Those carry no transaction, but bring the view for a turn, and are there when the leader changes.
  *
  * A shortcut lives no longer than the main session, and is replaced when the process's shares in its group change. It is dialled in
  * the background, and nothing ever waits for one.
@@ -52,6 +57,10 @@ export class Shortcuts implements Surroundings {
   readonly #restsUntilMs = new Map<string, number>();
   /** The group of each share, as the gateway last told it. */
   readonly #groupOf = new Map<number, number>();
+  readonly #earlyGrants = new Map<TransactionId, Incoming<'turnGrantedAt'>>();
+  /** Whether the followers send each step, and have not been told where to stop. */
+  #followersAwaitEnd = false;
+  #leaderIsNewUntilMs = -Infinity;
   #excerptsAwaited = 0;
   #ticker: ReturnType<typeof setInterval> | undefined;
 
@@ -70,6 +79,54 @@ export class Shortcuts implements Surroundings {
     this.hotKeys.remember(hint);
     this.#ticker ??= setInterval(() => this.#tick(), TICK_MS);
     this.#dialIfMissing(hint.gateway);
+  }
+
+  /** See `HotKeys.onGranted`. */
+  onGranted(key: ShareKey, hintCountAtAsking: number): void {
+    if (performance.now() >= this.#leaderIsNewUntilMs) this.hotKeys.onGranted(key, hintCountAtAsking);
+  }
+
+  /** Has the followers send each commit as soon as they know of it, since one of the next few will be the one that the turn waits for. */
+  onTurnIsNext(): void {
+    this.#keepUpWithFollowers(0);
+  }
+
+  /** Keeps a grant until some session has brought its view. */
+  onEarlyGrant(early: Incoming<'turnGrantedAt'>): void {
+    this.#earlyGrants.set(early.id, early);
+    this.#keepUpWithFollowers(early.view);
+    this.onView();
+  }
+
+  /** Hears of a grant whose view has come. */
+  dropEarlyGrant(id: TransactionId): void {
+    this.#earlyGrants.delete(id);
+    if (this.#followersAwaitEnd) this.#keepUpWithFollowers(this.intake.received);
+  }
+
+  #keepUpWithFollowers(through: number): void {
+    this.#followersAwaitEnd = through === 0;
+    for (const follower of this.hotKeys.followers) {
+      const shortcut = this.#byGateway.get(follower);
+      if (shortcut?.isReady && !shortcut.isOutdated && this.intake.takesEntriesAhead) shortcut.keepUp(through);
+      else if (this.#isMainGateway(follower)) this.connection.send({ kind: 'keepUp', through });
+    }
+  }
+
+  #isMainGateway(gateway: string): boolean {
+    return this.connection.isUp && new URL(this.connection.url!).host === gateway;
+  }
+
+  isIdleAtFollower({ carried, gateway }: Shortcut): boolean {
+    return carried.size === 0 && this.hotKeys.followers.includes(gateway);
+  }
+
+  /**
+   * An attempt may rest on what a follower has brought. And a follower's gateway that has been given the new leader's bookmark sends
+   * nothing of the old era, so its shortcut outlasts an election.
+   */
+  get bookmarksToShare(): Bookmark[] {
+    return this.hotKeys.followers.length === 0 ? [] : this.connection.bookmarks.all;
   }
 
   /** Takes the groups of some shares that are joining, and forgets those of the shares that have been closed. */
@@ -109,6 +166,7 @@ export class Shortcuts implements Surroundings {
 
   /** Sends a message about a transaction the way that its turn was asked for. */
   send(id: TransactionId, message: ToGateway | Uint8Array): void {
+    this.#earlyGrants.delete(id);
     for (const shortcut of this.#byGateway.values()) {
       if (!shortcut.carried.has(id)) continue;
       shortcut.dropWaitsOf(id);
@@ -128,6 +186,9 @@ export class Shortcuts implements Surroundings {
   /** Hears that the received view may have moved. */
   onView(): void {
     for (const shortcut of this.#byGateway.values()) shortcut.onView();
+    for (const { view, ...early } of this.#earlyGrants.values()) {
+      if (view <= this.intake.received && this.#earlyGrants.delete(early.id)) this.onAnswer({ ...early, kind: 'turnGranted' });
+    }
   }
 
   get awaitsExcerpt(): boolean {
@@ -149,6 +210,7 @@ export class Shortcuts implements Surroundings {
   closeAll(): void {
     for (const shortcut of this.#byGateway.values()) shortcut.close();
     this.#byGateway.clear();
+    this.#earlyGrants.clear();
     this.#excerptsAwaited = 0;
     if (this.connection.state === 'closed') this.#stopTicking();
   }
@@ -170,7 +232,9 @@ export class Shortcuts implements Surroundings {
 
   /** Ends the shortcuts to the group's former leader. It may be dead, and their transactions would wait for its silence to show. */
   onNewLeader(group: number): void {
+    this.#leaderIsNewUntilMs = performance.now() + NEW_LEADER_MS;
     for (const shortcut of this.#byGateway.values()) {
+      if (this.isIdleAtFollower(shortcut)) continue;
       if (shortcut.shares.some((share) => this.#groupOf.get(share) === group)) this.onOtherEra(shortcut);
     }
   }
@@ -204,7 +268,8 @@ export class Shortcuts implements Surroundings {
       if (suits || (shortcut.carried.size > 0 && !wouldStallItsQueue)) shortcut.tick();
       else this.#close(shortcut);
     }
-    for (const gateway of new Set(this.hotKeys.all.map((hint) => hint.gateway))) this.#dialIfMissing(gateway);
+    const leaders = this.hotKeys.all.map((hint) => hint.gateway);
+    for (const gateway of new Set([...leaders, ...this.hotKeys.followers])) this.#dialIfMissing(gateway);
     if (this.hotKeys.isEmpty && this.#byGateway.size === 0) this.#stopTicking();
   }
 
@@ -215,7 +280,8 @@ export class Shortcuts implements Surroundings {
 
   #dialIfMissing(gateway: string): void {
     if (gateway === '' || this.#byGateway.has(gateway) || this.#restsUntilMs.has(gateway)) return;
-    if (this.#byGateway.size === MAX_SHORTCUTS || !this.connection.isUp || !this.intake.takesEntriesAhead) return;
+    const most = MAX_SHORTCUTS + Math.min(MAX_FOLLOWERS, this.hotKeys.followers.length);
+    if (this.#byGateway.size >= most || !this.connection.isUp || !this.intake.takesEntriesAhead) return;
     try {
       const url = this.#urlOf(gateway);
       const shares = url === undefined ? [] : this.#sharesFor(gateway);
@@ -236,7 +302,8 @@ export class Shortcuts implements Surroundings {
 
   /** A group's shares all lag alike, so an excerpt from the main session would never bring any of them far enough. */
   #sharesFor(gateway: string): number[] {
-    const hot = this.hotKeys.all.filter((hint) => hint.gateway === gateway).map((hint) => hint.share);
+    const isFollower = this.hotKeys.followers.includes(gateway);
+    const hot = this.hotKeys.all.filter((hint) => isFollower || hint.gateway === gateway).map((hint) => hint.share);
     const open = this.intake.openShares;
     const groups = hot.filter((share) => open.includes(share)).map((share) => this.#groupOf.get(share));
     const isBeside = (share: number) => this.#groupOf.has(share) && groups.includes(this.#groupOf.get(share));

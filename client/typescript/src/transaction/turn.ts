@@ -104,7 +104,7 @@ export class Turn {
     this.wasEverGranted = true;
     this.rank = this.#rankAtGateway = rank;
     this.#limitMs = limitMicros / 1000;
-    if (this.#hotKey) this.calls.shortcuts.hotKeys.onGranted(this.#hotKey, this.#hintCountAtAsking);
+    if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
     this.hurryViewIfHeldBack();
   }

@@ -119,6 +119,8 @@ export const wire = {
   refused: ({ id, number }: Named, code: number) =>
     writeId(new Writer().byte(10), id).varint(number).byte(code).string('No'),
   granted: ({ id, number }: Named) => writeId(new Writer().byte(11), id).varint(number).varint(7).varint(1_000_000),
+  grantedAt: ({ id, number }: Named, view: number) =>
+    writeId(new Writer().byte(140), id).varint(number).varint(7).varint(1_000_000).varint(view),
   hotKey: (share: number, key: string, gateway: string) => new Writer().byte(16).varint(share).key(key).string(gateway),
   moved: (share: number, group: number) => new Writer().byte(34).varint(share).varint(group),
   deniedAsMoved: ({ id, number }: Named) =>
@@ -229,6 +231,8 @@ export function readSent(input: Reader) {
       return { kind: 'askExcerpt', view: input.varint() } as const;
     case 19:
       return { kind: 'hurry', time: input.varint() } as const;
+    case 140:
+      return { kind: 'keepUp', through: input.varint() } as const;
     case 20:
       return { kind: 'waited', id: readId(input), micros: input.varint() } as const;
     case 21:

@@ -76,6 +76,29 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void anEarlyGrantBeginsWithTheFirstFrameThatReachesItsViewAndOnlyOnce() {
+        var follower = new ScriptedGateway(loop);
+        gateway.others.put("follower:1", follower);
+        var hint = new ToProcess.HotKey(YARD, Key.of("slot"), LEADER, List.of("follower:1"));
+        gateway.send(hint, berthThrough(110));
+        loop.passMillis(300);
+        rewriteSlot("!");
+        ToGateway.AskTurn ask = askedOf(leader);
+
+        leader.send(hint, new ToProcess.TurnIsNext());
+        assertThat(follower.take(ToGateway.KeepUp.class).through()).isZero();
+        leader.send(new ToProcess.TurnGrantedAt(ask.id(), ask.turn(), 7, 1_000_000, 102));
+        assertThat(follower.take(ToGateway.KeepUp.class).through()).isEqualTo(102);
+        follower.send(end(101));
+        assertThat(leader.takeAll(ToGateway.Submit.class)).isEmpty();
+
+        follower.send(entry(YARD, 102, foreign(1), put("slot", "theirs")), end(102));
+        assertThat(leader.take(ToGateway.Submit.class).attempt().snapshot()).isEqualTo(102);
+        leader.send(entry(YARD, 102, foreign(1), put("slot", "theirs")), end(102), grantOf(ask));
+        assertThat(leader.takeAll(ToGateway.Submit.class)).isEmpty();
+    }
+
+    @Test
     void aWaitingTurnMovesBackToAShortcutAtItsRankAndKeepsThatUpToDateWithItsView() {
         rewriteSlot("!");
         askedOf(leader);

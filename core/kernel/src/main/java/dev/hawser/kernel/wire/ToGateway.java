@@ -471,9 +471,7 @@ public sealed interface ToGateway extends Message {
      * @param through the view at which to stop, or 0 if that is not known yet
      */
     @Kind(140)
-    record KeepUp(long through) implements ToGateway {
-        public static final int FIRST_VERSION = 11;
-    }
+    record KeepUp(long through) implements ToGateway {}
 
     /**
      * Says how much longer a call awaits the verdict on an attempt. A gateway that holds the attempt back then refuses it in time. Send it

@@ -180,7 +180,7 @@ class WireVectorsTest {
         messages.put("have", new ToGateway.Have(TIME));
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));
-        messages.put("keepUp", new ToGateway.KeepUp(1_700_000_000_000_000L));
+        messages.put("keepUp", new ToGateway.KeepUp(TIME));
         messages.put("waited", new ToGateway.Waited(ID, 1500));
         messages.put("receipt", new ToGateway.Receipt(70_000));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
@@ -232,7 +232,7 @@ class WireVectorsTest {
         messages.put("moved", new ToProcess.Moved(300, 2));
         messages.put(
                 "turnGrantedAt",
-                new ToProcess.TurnGrantedAt(ID, 2, 1_700_000_000_000_000L, 1_000_000, 1_700_000_000_000_001L));
+                new ToProcess.TurnGrantedAt(ID, 2, 9, 1_000_000, TIME));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
