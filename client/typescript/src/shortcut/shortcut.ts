@@ -19,7 +19,9 @@ const BUSY_PATIENCE_TICKS = 2;
 const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
-export type ShortcutAnswer = Incoming<'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'moved'>;
+export type ShortcutAnswer = Incoming<
+  'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'moved'
+>;
 
 /** A grant, and the view that it needs. */
 interface WaitingGrant {

@@ -187,7 +187,8 @@ export class Shortcuts implements Surroundings {
   onView(): void {
     for (const shortcut of this.#byGateway.values()) shortcut.onView();
     for (const { view, ...early } of this.#earlyGrants.values()) {
-      if (view <= this.intake.received && this.#earlyGrants.delete(early.id)) this.onAnswer({ ...early, kind: 'turnGranted' });
+      if (view <= this.intake.received && this.#earlyGrants.delete(early.id))
+        this.onAnswer({ ...early, kind: 'turnGranted' });
     }
   }
 
