@@ -496,6 +496,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A gateway says that it is ready while it refuses commits for lack of stores](a-gateway-is-ready-while-it-refuses-commits.md) | the simulation | broken promise | fixed |
 | [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
+| [A distant holder's grant waits for a receipt](a-grant-waits-for-a-receipt.md) | none | broken promise | fixed |
 | [A list that gets appends could still not be read over HTTP](a-growing-list-still-cannot-be-read.md) | a tester | broken promise | fixed |
 | [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
