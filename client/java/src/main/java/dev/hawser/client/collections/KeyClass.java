@@ -1,5 +1,6 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.ReadContext;
 import dev.hawser.MappingException;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ByClass;
@@ -108,11 +109,11 @@ final class KeyClass<K> {
     }
 
     /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */
-    Key locate(Supplier<ShareReader> reader, CollectionKey collection, K key) {
-        Key stored = store(collection, key);
-        Key other = hasTime ? reader.get().otherSpellingOf(stored) : null;
+    Key locate(StoredCollection collection, ReadContext context, K key) {
+        Key stored = store(collection.keys, key);
+        Key other = hasTime ? collection.reader(context).otherSpellingOf(stored) : null;
         if (other != null) {
-            var unused = in(collection, other);
+            var unused = in(collection.keys, other);
         }
         return stored;
     }
@@ -132,7 +133,7 @@ final class KeyClass<K> {
     @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
     K in(CollectionKey collection, Key stored) {
         try {
-            return (K) splitter.join(formIn(collection).partsOf(stored).iterator());
+            return (K) splitter.join(formIn(collection).partsOf(collection, stored).iterator());
         } catch (RuntimeException e) {
             throw KeyTypeCheck.isNo(type, stored, e);
         }

@@ -187,7 +187,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     }
 
     private Key locate(ReadContext context, K key) {
-        return keyClass.locate(() -> reader(context), keys, key);
+        return keyClass.locate(this, context, key);
     }
 
     private Key store(K key) {

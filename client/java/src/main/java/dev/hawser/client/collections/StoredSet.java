@@ -51,6 +51,6 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
     }
 
     private Key locate(ReadContext context, E element) {
-        return elementClass.locate(() -> reader(context), keys, element);
+        return elementClass.locate(this, context, element);
     }
 }

@@ -45,7 +45,10 @@ public final class Contents {
     public @Nullable Key anyKeyIn(KeyRange range) {
         if (form instanceof Tail tail) {
             PageCursor older = tail.base().scan(range);
-            for (int i = 0; i < FEW_KEYS && older.next(); i++) {
+            for (int i = 0; i < FEW_KEYS; i++) {
+                if (!older.next()) {
+                    return i == 0 && !tail.mayHaveChanged(range, count) ? null : pages().firstIn(range);
+                }
                 Key key = older.key();
                 if (!tail.mayHaveChanged(key.hashCode(), 0, count) || tail.get(key, count) != null) {
                     return key;

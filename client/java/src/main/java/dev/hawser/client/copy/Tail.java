@@ -1,5 +1,9 @@
 package dev.hawser.client.copy;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -26,6 +30,7 @@ final class Tail {
     static final int MAX_BYTES = 1 << 20;
 
     private static final int BATCH = 32;
+    private static final int MOST_UNTOUCHED_RANGES = 32;
     private static final int BYTES_PER_NOTE = 48;
     private static final int MARGIN_BYTES = 32 << 10;
     private static final int NUMBER_BITS = 15;
@@ -64,6 +69,9 @@ final class Tail {
     volatile boolean scanned;
 
     private volatile @Nullable Folded folded;
+
+    /** How many changes readers have found to lie outside some ranges. */
+    private final Map<KeyRange, Integer> untouchedThrough = new ConcurrentHashMap<>();
 
     /** The pages are held weakly, so that an old snapshot does not pin a later copy as well as its own. */
     private record Folded(WeakReference<Pages> pages, int count) {}
@@ -177,6 +185,25 @@ final class Tail {
     /** Tells whether a key with the hash may have a change between two counts. */
     boolean mayHaveChanged(int hash, int since, int through) {
         return since < through && newest(hash, through) > since;
+    }
+
+    /** Tells whether a key of the range may have a change among so many. A collection that is empty is asked about in every version. */
+    boolean mayHaveChanged(KeyRange range, int through) {
+        byte[] from = range.from().bytes();
+        byte[] to = range.to().bytes();
+        var change = new ChangeCursor();
+        for (int number = untouchedThrough.getOrDefault(range, 0) + 1; number <= through; number++) {
+            moveTo(change, number);
+            if (Bytes.compare(changes, change.keyStart(), change.keyEnd(), from, 0, from.length) >= 0
+                    && Bytes.compare(changes, change.keyStart(), change.keyEnd(), to, 0, to.length) < 0) {
+                return true;
+            }
+        }
+        if (untouchedThrough.size() >= MOST_UNTOUCHED_RANGES && !untouchedThrough.containsKey(range)) {
+            return true;
+        }
+        untouchedThrough.merge(range, through, Math::max);
+        return false;
     }
 
     Pages base() {

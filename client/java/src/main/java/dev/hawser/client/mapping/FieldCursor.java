@@ -1,5 +1,6 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -115,13 +116,7 @@ final class FieldCursor {
     }
 
     private int compareName(byte[] name, int from, int to) {
-        // Names are too short for the library's comparison to repay its setting up.
-        for (int i = 0; i < Math.min(position - nameStart, to - from); i++) {
-            if (array[nameStart + i] != name[from + i]) {
-                return Byte.compareUnsigned(array[nameStart + i], name[from + i]);
-            }
-        }
-        return (position - nameStart) - (to - from);
+        return Bytes.compare(array, nameStart, position, name, from, to);
     }
 
     private Slice readValue() {
@@ -131,15 +126,9 @@ final class FieldCursor {
 
     /** Passes over bytes that follow their length, and returns where they start. */
     private int skipBytes() {
-        int start = position + 1;
-        if (position < end && array[position] >= 0 && start + array[position] <= end) {
-            position = start + array[position];
-            return start;
-        }
-        var in = new ByteReader(array, position, end - position);
-        start = in.skipBytes();
-        position = in.position();
-        return start;
+        long extent = Bytes.extentAt(array, position, end);
+        position = Bytes.endOf(extent);
+        return Bytes.startOf(extent);
     }
 
     private void remove(ByteWriter patch) {

@@ -22,11 +22,11 @@ final class RunRecords {
     /** The families of which the run has tried to store a built record. */
     private final List<ReadRecords> built = new ArrayList<>(2);
 
-    private final List<Runnable> finalChecks = new ArrayList<>(0);
-    private final Map<ByteBuffer, Balance> balances = new HashMap<>(0);
+    private List<Runnable> finalChecks = List.of();
+    private Map<ByteBuffer, Balance> balances = Map.of();
 
     /** In the order of the removals, so that the same run always gets the same error. */
-    private final Map<Balance, Supplier<String>> refusals = new LinkedHashMap<>(0);
+    private Map<Balance, Supplier<String>> refusals = Map.of();
 
     /** How often a record and its copies have been removed, less how often they have been stored. */
     private static final class Balance {
@@ -61,6 +61,7 @@ final class RunRecords {
     void noteRemoved(Slice record, Supplier<String> refusal) {
         Balance balance = balanceOf(record);
         balance.owed++;
+        refusals = refusals.isEmpty() ? new LinkedHashMap<>() : refusals;
         refusals.putIfAbsent(balance, refusal);
     }
 
@@ -79,6 +80,7 @@ final class RunRecords {
     }
 
     void checkAtEnd(Runnable check) {
+        finalChecks = finalChecks.isEmpty() ? new ArrayList<>() : finalChecks;
         finalChecks.add(check);
     }
 
@@ -95,6 +97,7 @@ final class RunRecords {
     }
 
     private Balance balanceOf(Slice record) {
+        balances = balances.isEmpty() ? new HashMap<>() : balances;
         return balances.computeIfAbsent(ByteBuffer.wrap(Values.copy(record)), any -> new Balance())
                 .root();
     }

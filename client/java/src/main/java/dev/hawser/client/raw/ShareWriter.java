@@ -145,8 +145,8 @@ public final class ShareWriter implements ShareReader {
             keyCheck = check;
             CollectionKind kind = check.keys.kind();
             String name = kind.isSet() ? check.keys.name() + "/" : check.keys.name();
-            KeyTypeCheck first = firstUses.computeIfAbsent(name, any -> check);
-            usesTwoKeyTypes |= first.keys.kind() != kind || !Objects.equals(first.form, check.form);
+            KeyTypeCheck first = firstUses.putIfAbsent(name, check);
+            usesTwoKeyTypes |= first != null && (first.keys.kind() != kind || !Objects.equals(first.form, check.form));
         }
         return usesTwoKeyTypes;
     }

@@ -41,6 +41,11 @@ final class Submission {
     private static final int HEAD_BYTES = 128;
     private static final int USUAL_BYTES_PER_ITEM = 24;
 
+    /** Small messages are written here, and copied out. It is a plain array, so that an application's thread pins none of our classes. */
+    private static final ThreadLocal<byte @Nullable []> SCRATCH = new ThreadLocal<>();
+
+    private static final int MOST_SCRATCH_BYTES = 8 << 10;
+
     final Attempt attempt;
     final byte[] message;
     final List<ReturnedFields> results;
@@ -122,8 +127,7 @@ final class Submission {
                     "It has %,d reads and writes, with two for each share, and the limit is %,d. Split the work into several transactions."
                             .formatted(items, Attempt.MAX_ITEMS));
         }
-        var out = new ByteWriter(
-                HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
+        ByteWriter out = writerFor(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
         new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
@@ -131,7 +135,7 @@ final class Submission {
                     "It has %,d bytes of reads and writes, and the limit is %,d. Split the work into several transactions."
                             .formatted(out.size(), Attempt.MAX_BYTES));
         }
-        message = out.toArray();
+        message = out.takeArray();
         bytes = message.length;
         writes = !attempt.writesNothing();
         touchesNothing = shares.isEmpty();
@@ -141,6 +145,18 @@ final class Submission {
         for (int i = 0; i < lineHashes.length; i++) {
             lineHashes[i] = keyAt(i).hash;
         }
+    }
+
+    private static ByteWriter writerFor(int bytes) {
+        if (bytes > MOST_SCRATCH_BYTES) {
+            return new ByteWriter(bytes);
+        }
+        byte[] scratch = SCRATCH.get();
+        if (scratch == null || scratch.length < bytes) {
+            scratch = new byte[bytes];
+            SCRATCH.set(scratch);
+        }
+        return ByteWriter.on(scratch);
     }
 
     private static Part withGuards(Part part, Collection<? extends Guard> more) {

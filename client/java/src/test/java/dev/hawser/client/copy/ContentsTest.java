@@ -155,6 +155,26 @@ class ContentsTest {
     }
 
     @Test
+    void askingForAKeyOfAnEmptyRangeLeavesTheTailLongAndMissesNoArrival() {
+        KeyRange range = KeyRange.withPrefix(Key.of("m"));
+        Contents empty = editor.freeze();
+        for (int frame = 0; frame < 500; frame++) {
+            for (int i = 0; i < 20; i++) {
+                apply(randomChange(keyOf(random.nextInt(3_000)), 5));
+            }
+            empty = editor.freeze();
+            assertThat(empty.anyKeyIn(range)).isNull();
+        }
+        // Only a long tail is given to the helper.
+        assertThat(helperTasks).isNotEmpty();
+
+        apply(new Change.Add(Key.of("m"), 1));
+
+        assertThat(editor.freeze().anyKeyIn(range)).isEqualTo(Key.of("m"));
+        assertThat(empty.anyKeyIn(range)).isNull();
+    }
+
+    @Test
     void aHotCounterIsRightInEveryVersion() {
         List<Contents> versions = new ArrayList<>();
         for (int i = 0; i < 1_000; i++) {

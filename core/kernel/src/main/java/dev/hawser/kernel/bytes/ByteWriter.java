@@ -36,6 +36,11 @@ public final class ByteWriter {
         return new ByteWriter(written);
     }
 
+    /** Starts at the beginning of an array, which it overwrites. */
+    public static ByteWriter on(byte[] scratch) {
+        return new ByteWriter(scratch).rewind();
+    }
+
     public ByteWriter writeByte(int value) {
         reserve(1);
         array[size++] = (byte) value;

@@ -117,7 +117,7 @@ public final class CollectionKey {
     /** Returns the key under which an entry of a map, an element of a set, or the value of a list's element is stored. */
     public Key keyOf(Object key) {
         Objects.requireNonNull(key, () -> "A key in '" + name + "' cannot be null.");
-        Key stored = entryPrefix().plus(kind.keyType().encode(key));
+        Key stored = Key.wrap(kind.keyType().encodeAfter(entryPrefix().bytes(), key));
         if (stored.length() > Key.MAX_BYTES) {
             throw new IllegalArgumentException("A key in '" + name + "' takes " + stored.length()
                     + " bytes with the collection's name, and the limit is " + Key.MAX_BYTES + ". Use a shorter key.");

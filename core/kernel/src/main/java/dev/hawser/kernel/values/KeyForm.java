@@ -78,7 +78,12 @@ public record KeyForm(Key prefix, List<Part> parts) {
 
     /** Takes a key of the collection apart, or throws why it is not of this form. */
     public List<?> partsOf(Key key) {
-        List<?> found = split(key);
+        return partsOf(Objects.requireNonNull(CollectionKey.owning(key)), key);
+    }
+
+    /** Does the same for a key whose collection is known. */
+    public List<?> partsOf(CollectionKey collection, Key key) {
+        List<?> found = split(collection, key);
         for (int i = 0; i < found.size(); i++) {
             var unused = parts.get(i).read(found.get(i));
         }
@@ -86,7 +91,11 @@ public record KeyForm(Key prefix, List<Part> parts) {
     }
 
     private List<?> split(Key key) {
-        List<?> found = Objects.requireNonNull(CollectionKey.owning(key)).partsOf(key);
+        return split(Objects.requireNonNull(CollectionKey.owning(key)), key);
+    }
+
+    private List<?> split(CollectionKey collection, Key key) {
+        List<?> found = collection.partsOf(key);
         if (found.size() != parts.size()) {
             throw new IllegalArgumentException(
                     "It has too " + (found.size() < parts.size() ? "few" : "many") + " parts.");

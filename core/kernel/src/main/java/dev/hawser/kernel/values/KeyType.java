@@ -1,5 +1,7 @@
 package dev.hawser.kernel.values;
 
+import dev.hawser.kernel.keys.Key;
+import java.util.Arrays;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
@@ -24,14 +26,20 @@ public enum KeyType {
     INTEGER {
         @Override
         public byte[] encode(Object key) {
+            return encodeAfter(Key.EMPTY.bytes(), key);
+        }
+
+        @Override
+        public byte[] encodeAfter(byte[] prefix, Object key) {
             long number = ((Number) key).longValue();
             int bits = Long.SIZE - Long.numberOfLeadingZeros(number < 0 ? ~number : number);
             int length = (bits + Byte.SIZE - 1) / Byte.SIZE;
-            ByteWriter out = new ByteWriter(1 + length).writeByte(number < 0 ? ZERO - 1 - length : ZERO + length);
-            for (int i = length - 1; i >= 0; i--) {
-                out.writeByte((int) (number >> (i * Byte.SIZE)));
+            byte[] bytes = Arrays.copyOf(prefix, prefix.length + 1 + length);
+            bytes[prefix.length] = (byte) (number < 0 ? ZERO - 1 - length : ZERO + length);
+            for (int i = 0; i < length; i++) {
+                bytes[bytes.length - 1 - i] = (byte) (number >> (i * Byte.SIZE));
             }
-            return out.toArray();
+            return bytes;
         }
 
         @Override
@@ -123,6 +131,10 @@ public enum KeyType {
     private static final int UUID_PART = 3;
 
     public abstract byte[] encode(Object key);
+
+    public byte[] encodeAfter(byte[] prefix, Object key) {
+        return Key.wrap(prefix).plus(encode(key)).bytes();
+    }
 
     /** Returns a {@code String}, a {@code Long}, a {@code UUID}, or a list of those. */
     public abstract Object decode(Slice bytes);
