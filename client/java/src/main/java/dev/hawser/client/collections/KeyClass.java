@@ -1,14 +1,13 @@
 package dev.hawser.client.collections;
 
-import dev.hawser.ReadContext;
 import dev.hawser.MappingException;
+import dev.hawser.ReadContext;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ByClass;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
 import dev.hawser.client.raw.KeyNames;
 import dev.hawser.client.raw.KeyTypeCheck;
-import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KeyForm;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -133,7 +131,8 @@ final class KeyClass<K> {
     @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
     K in(CollectionKey collection, Key stored) {
         try {
-            return (K) splitter.join(formIn(collection).partsOf(collection, stored).iterator());
+            return (K)
+                    splitter.join(formIn(collection).partsOf(collection, stored).iterator());
         } catch (RuntimeException e) {
             throw KeyTypeCheck.isNo(type, stored, e);
         }

@@ -1,19 +1,19 @@
 package dev.hawser.client.copy;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.lang.ref.WeakReference;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package dev.hawser.client.mapping;
 
-import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Values;

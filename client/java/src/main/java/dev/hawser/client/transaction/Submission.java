@@ -127,7 +127,8 @@ final class Submission {
                     "It has %,d reads and writes, with two for each share, and the limit is %,d. Split the work into several transactions."
                             .formatted(items, Attempt.MAX_ITEMS));
         }
-        ByteWriter out = writerFor(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
+        ByteWriter out =
+                writerFor(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
         new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(

@@ -1,11 +1,11 @@
 package dev.hawser.kernel.values;
 
-import dev.hawser.kernel.keys.Key;
-import java.util.Arrays;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The types of key, each with an encoding whose bytes sort as the keys do. */
