@@ -34,8 +34,9 @@ The Java client, and the rules that TypeScript shares.
 
 | Page | The question | Status |
 |---|---|---|
-| [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | current |
-| [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | current |
+| [refusing-by-the-queue](decisions/client/refusing-by-the-queue.md) | Why did a failover fail calls that had time left, and where does an overload lose its capacity? | current |
+| [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | partly replaced |
+| [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | partly replaced |
 | [useless-turns](decisions/client/useless-turns.md) | Why were four clients slower than one? | current |
 | [order-of-writes](decisions/client/order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, without one round trip for each? | current |
 | [deleting-in-the-client](decisions/client/deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? | current |

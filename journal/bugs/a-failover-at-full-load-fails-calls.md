@@ -1,13 +1,16 @@
 # A failover at full load fails calls
 
-Reports: K21. Harm: broken promise. State: not reproduced.
+Reports: K21. Harm: broken promise. State: fixed.
 
 **Found by** a run of `peak` on many machines with `96ddfe8e`, in which a frozen leader cost a stall of 1.3 s and 207 failed calls.
-
-**For users.** At a whole port's load, a frozen leader once failed 207 calls, and a new leader that is short of cores refuses calls as overload.
 
 **What was tried.** In the simulation, twenty processes offered 800 calls a second, and the leader froze, with the stores short of processor time in eleven degrees. Calls failed only in the three worst, all of which fail calls without any freeze too. That is [an overload](overloaded-stores-leave-outcomes-unknown.md).
 
 On five real cores, `peak --gateways 2 --scale 0.01 --rate 5 --writers 4 --fault freeze-server` made 3,004 commits a second, stalled for 513 ms and failed no call. That is one run at a twentieth of the port's load, and neither try had 400 writers on one object.
 
 **Test.** `BusyStoresTest.aFrozenLeaderFailsNoCallThoughTheStoresAreNearTheirLimit` passes, with twelve of twelve seeds.
+
+**Cause.** A later run failed 196,657 calls. A gateway refused what would wait 3 s or did not fit its budget, and a process emptied its queue after 6.5 s of growth, whatever time the calls had left.
+
+**Fix.** [One rule](../decisions/client/refusing-by-the-queue.md) that goes by the call's deadline. An attempt that finds no room in a gateway is sent again.
+`OverloadTest.aNewLeaderThatTakesEightSecondsToComeUpToSpeedFailsNoCall` replays the seconds of that run, and `BusyStoresTest.norIfItsSuccessorIsSlowForSecondsAndTheLanesRunOutOfRoom` has the gateway's part.

@@ -12,7 +12,6 @@ OPEN = ['open', 'partly fixed', *UNSHOWN]
 # The README shows only the worst open bugs. These pages go first among those of the same harm.
 WORST = [
     'half-of-the-stores-stop-every-group.md',
-    'a-failover-at-full-load-fails-calls.md',
     'an-outage-ends-a-live-holders-lease.md',
 ]
 ROWS_IN_README = 5

@@ -1,6 +1,6 @@
 # Refusals go on after an outage or an overload has ended
 
-Reports: K34, later K29. Harm: broken promise. State: partly fixed.
+Reports: K34, later K29. Harm: broken promise. State: fixed.
 
 **Found by** the reviewer who gathered what the project knew or had hinted at.
 
@@ -57,4 +57,5 @@ In `norAreCallersThatTryAgainALittleLater` each process has few calls. It passes
 
 `WaitForecastTest.soAreCallersThatWaitOverASecond` failed before, and `wait-forecast.test.ts` has it too. `soAreThousandsThatWaitForSeveralSeconds` shows what is left, and is expected to fail.
 
-**For users.** After an overload, callers that repeat each refused call can still be refused for 6.5 s, and longer if they wait for seconds between tries and yet exceed the capacity.
+**Last fix.** The trends and pauses are gone. A queue now [refuses by its present length and rate](../decisions/client/refusing-by-the-queue.md), so callers that it can serve in two thirds of their deadline are let in at once. The cost is that a lasting overload keeps that much waiting.
+`OverloadTest.callersThatTryAgainAreRefusedNothingASecondAfterTheOverload` has the 6,000 callers that were left, and `overload.test.ts` has its twin.

@@ -1,9 +1,9 @@
 import { expect, test } from 'vitest';
 import { Limiter } from '../src/transaction/limiter.js';
-import { WaitForecast } from '../src/transaction/wait-forecast.js';
+import { RecentRate } from '../src/transaction/recent-rate.js';
 
 test('reruns that overtake a backlog do not hide it', () => {
-  const limiter = new Limiter(new WaitForecast(0));
+  const limiter = new Limiter(new RecentRate(6500));
   const load = { inFlight: 100, awaitingTurns: 0 };
   for (let ms = 0; ms < 3_000; ms += 2) limiter.onBack(ms - 10, ms, load);
   expect(limiter.hasRoom(load)).toBe(true);

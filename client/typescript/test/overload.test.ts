@@ -6,6 +6,7 @@ import { ScriptedGateway } from './support/scripted-gateway.js';
 
 const YARD_ID = 1;
 const REOPEN_REQUEST = 2;
+const OVERLOADED = 7;
 const STEP_MS = 20;
 /** The cluster commits 200 a second, first come first served. */
 const CAPACITY_PER_STEP = 4;
@@ -55,26 +56,11 @@ test('overload waits in the process and is refused there, and the cluster stays 
     expect(outcome).toMatchObject({ status: 'refused', reason: 'overloaded' });
   }
 
-  await cluster.offer(2, 5);
+  // The process has kept two thirds of a deadline's work, and half of the capacity is free for that.
+  await cluster.offer(2, 14);
   cluster.outcomes.length = 0;
   await cluster.offer(2, 1);
   expect(cluster.outcomes.map(({ status }) => status)).toEqual(Array(100).fill('committed'));
-});
-
-test('callers that try again at once are not taken for an overload that never ends', async () => {
-  const cluster = await slowCluster();
-  await cluster.offer(2, 2);
-  await cluster.offer(10, 10);
-  const keepInProgress = async (seconds: number) => {
-    for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS)
-      await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
-  };
-  await keepInProgress(20);
-  const refusedBefore = cluster.count('refused');
-
-  await keepInProgress(5);
-
-  expect(cluster.count('refused')).toBe(refusedBefore);
 });
 
 test('new calls wait in the process while the gateway is behind with its probes', async () => {
@@ -92,20 +78,35 @@ test('new calls wait in the process while the gateway is behind with its probes'
   expect(gateway.sent('submit')).toHaveLength(10);
 });
 
-test('callers that try again are refused nothing soon after the overload', async () => {
+test.each([200, 1200])('%i callers that try again are refused nothing a second after the overload', async (callers) => {
   const cluster = await slowCluster();
   await cluster.offer(2, 2);
   await cluster.offer(10, 10);
   const keepInProgress = async (seconds: number) => {
     for (let ms = 0; ms < 1000 * seconds; ms += STEP_MS)
-      await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
+      await cluster.offer(callers - cluster.inProgress(), STEP_MS / 1000);
   };
-  await keepInProgress(7);
+  await keepInProgress(1);
   const refusedBefore = cluster.count('refused');
 
-  await keepInProgress(1);
+  await keepInProgress(10);
 
   expect(cluster.count('refused')).toBe(refusedBefore);
+});
+
+test('an attempt for which the gateway has no room yet is sent again', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const id = hawser.newTransactionId();
+  const outcome = hawser.tryTransact((tx) => yard.put(tx, 'A1', 'x'), { id });
+  await vi.advanceTimersByTimeAsync(0);
+
+  await gateway.holdBack();
+  await gateway.refuse(id, OVERLOADED);
+  await vi.advanceTimersByTimeAsync(300);
+
+  expect(gateway.sent('submit')).toHaveLength(2);
+  await gateway.commitAll([id], 101);
+  expect(await outcome).toMatchObject({ status: 'committed' });
 });
 
 test('a single burst waits, and none of it is refused', async () => {

@@ -1,6 +1,6 @@
 # One limit, and one rule for refusing
 
-**Status: current.**
+**Status: partly replaced.** Its rule for refusing gave way to [refusing-by-the-queue](refusing-by-the-queue.md). The limit and the rest are current.
 
 ## The problem
 

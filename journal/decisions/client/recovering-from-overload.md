@@ -1,6 +1,6 @@
 # Overloads that outlasted their cause
 
-**Status: current.**
+**Status: partly replaced.** The trends and pauses gave way to [refusing-by-the-queue](refusing-by-the-queue.md).
 
 **Three rules of admission could prolong or fake an overload, and all three are mended. The goal of 95% of capacity at twice the offer is still missed: we measured 76 to 86%.**
 The run that [twice did not recover](../store/one-log-intake.md#overload) has not been repeated on a quiet machine since.

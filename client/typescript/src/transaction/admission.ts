@@ -1,6 +1,9 @@
 import { TUNING } from '../tuning.js';
 import { Limiter, type Load } from './limiter.js';
-import { WaitForecast } from './wait-forecast.js';
+import { RecentRate } from './recent-rate.js';
+import { type Waiting, WaitForecast } from './wait-forecast.js';
+
+const RUNS_REMEMBERED = 64;
 
 /** How a call counts against the limit. One that is `aside` waits for something that costs the cluster nothing. */
 export type Standing = keyof Load | 'queued' | 'aside';
@@ -19,14 +22,16 @@ export interface Pass {
  * others. Only a few of them are then in flight, and the rest queue.
  */
 export class Admission {
-  /** That of all the process's calls, wherever they wait. The lines refuse by it. */
-  readonly overall = new WaitForecast(0);
-  readonly #forecast = new WaitForecast(0);
-  readonly #limiter = new Limiter(this.#forecast);
+  readonly #forecast = new WaitForecast();
+  /** How fast attempts come back as commits. */
+  readonly #commits = new RecentRate(TUNING.slowSpellMs);
+  readonly #limiter = new Limiter(this.#commits);
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what tells it that it has been let in. */
   readonly #queue = new Map<Pass, () => void>();
   #isLettingIn = false;
+  /** About the longest that a recent run has taken. */
+  runMs = 0;
 
   constructor(
     readonly viewStandsStill: () => boolean,
@@ -37,28 +42,39 @@ export class Admission {
     return this.#forecast.retryAfterMs(this.#queue.size);
   }
 
+  get hasBacklog(): boolean {
+    return this.#forecast.stoodMs > TUNING.staleViewMs;
+  }
+
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
   get defersBodies(): boolean {
     return !this.#hasRoom || (this.#queue.size > 0 && !this.viewStandsStill());
   }
 
   /** Brings the forecast up to date, and lets in those for whom there is room. */
-  review(inProgress: number): void {
-    this.overall.advance(inProgress);
-    this.#forecast.advance(this.#queue.size + this.#load.inFlight);
+  review(): void {
+    this.#commits.advance();
+    this.#forecast.advance(this.#queue.size === 0);
     this.#letIn();
   }
 
-  /** Tells whether a call with such a deadline is refused, and if so counts it. A queue no longer than the minimum keeps the cluster busy. */
-  refuses(deadlineMs: number): boolean {
-    const waiting = this.#queue.size;
-    const hopedPerMs = this.#limiter.ownLimit / TUNING.queueingMs;
-    const refuses = waiting > this.#limiter.minimum && this.#forecast.predictedWaitMs(waiting, hopedPerMs) > deadlineMs;
-    if (refuses) {
-      this.#forecast.onRefused();
-      this.overall.onRefused();
-    }
-    return refuses;
+  /** Tells whether a new call with such a deadline is refused. */
+  refusesNew(deadlineMs: number): boolean {
+    return this.defersBodies && this.#forecast.refuses(this.#queue.size, deadlineMs);
+  }
+
+  /** Judges a call that waits here. A sweep asks this for each in turn. */
+  refuses(call: Waiting): boolean {
+    return this.#forecast.retryAfterMsIfRefused(call) !== undefined;
+  }
+
+  onRun(tookMs: number): void {
+    this.runMs = Math.max(tookMs, this.runMs - this.runMs / RUNS_REMEMBERED);
+  }
+
+  /** Notes that a call has ended otherwise than by a refusal. */
+  onServed(): void {
+    this.#forecast.onServed();
   }
 
   /** Tells whether calls that need a fresh view must wait, with so many of the calls in flight left out of the count. */
@@ -94,8 +110,7 @@ export class Admission {
 
   /** Notes that an attempt which was sent then has committed and come back in the view. */
   onBack(sentMs: number): void {
-    this.#forecast.onServed();
-    this.overall.onServed();
+    this.#commits.onServed();
     this.#limiter.onBack(sentMs, performance.now(), this.#load);
   }
 

@@ -36,10 +36,10 @@ export class Calls implements CallContext {
     () => this.connection.probes.overdueMs > TUNING.slowQueueMs,
   );
   readonly #outages = new RecentOutages();
-  readonly lines = new Lines(this.admission.overall, this.#outages);
+  readonly lines = new Lines(this.#outages);
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
-  readonly order = new WriteOrder(this.lines);
+  readonly order = new WriteOrder();
   readonly fetcher: Fetcher;
   readonly lossRates = new LossRates();
   /** By share, the group to which a gateway has last said that it has moved. */
@@ -54,6 +54,7 @@ export class Calls implements CallContext {
   readonly #checks = new Map<TransactionId, Delivery>();
   readonly #breather = new Breather();
   #unansweredBytes = 0;
+  #sweeps = 0;
   #viewMoved = { time: 0, atMs: performance.now() };
   /** The latest commit for which a call has waited in vain to see it in the view. */
   #overdueCommitTime = 0;
@@ -101,6 +102,7 @@ export class Calls implements CallContext {
     try {
       const outcome = await call.outcome(!this.ids.isOwn(call.id), options.after ?? 0);
       isKnown = outcome.status !== 'unknown';
+      if (outcome.status !== 'refused') this.admission.onServed();
       if (outcome.status === 'unknown') this.ids.onUnknown(call.id);
       if (outcome.status === 'committed' && !outcome.visible)
         this.#overdueCommitTime = Math.max(this.#overdueCommitTime, outcome.time);
@@ -121,7 +123,7 @@ export class Calls implements CallContext {
     if (this.#byId.size >= MAX_CALLS) return this.overloaded(`${MAX_CALLS} transactions are in progress already.`);
     this.#review();
     this.#outages.onNewCall();
-    if (this.admission.defersBodies && this.admission.refuses(deadlineMs)) return this.refusalByAdmission();
+    if (this.admission.refusesNew(deadlineMs)) return this.refusalByAdmission();
     if (id === undefined || this.ids.spend(id)) return undefined;
     return refused('invalid', 'Its id has been used, or is not from this cluster. Run it with a new id.');
   }
@@ -229,8 +231,8 @@ export class Calls implements CallContext {
 
   onTick(): void {
     this.#review();
-    // The youngest are refused first, as if they had been when they came.
-    for (const call of [...this.#byId.values()].reverse()) call.refuseIfHopeless();
+    this.#sweeps++;
+    for (const call of [...this.#byId.values()]) call.refuseIfHopeless(this.#sweeps);
     for (const call of this.#byId.values()) {
       if (this.connection.state === 'closed') call.waiter.expire();
       else call.onTick();
@@ -238,7 +240,7 @@ export class Calls implements CallContext {
   }
 
   #review(): void {
-    this.admission.review(this.#byId.size);
+    this.admission.review();
     this.#outages.review(this.connection, this.admission.viewStandsStill());
   }
 

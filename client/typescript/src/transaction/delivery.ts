@@ -45,7 +45,7 @@ export class Delivery {
     this.writesNothing = attempt.parts.every((part) => part.writes.length === 0);
   }
 
-  /** Whether its last copy was refused or held back, while an earlier one may yet have committed. */
+  /** Whether its last copy was refused or held back, and another will follow. */
   get isDueAgain(): boolean {
     return this.#isDueAgain;
   }
@@ -110,10 +110,10 @@ export class Delivery {
     if (this.#isDueAgain || this.#isLongUnanswered()) this.resend();
   }
 
-  onAnswer(answer: Answer): void {
+  onAnswer(answer: Answer, mayFindRoomLater = false): void {
     if (this.answer || !this.attempts.onAnswer(answer.kind, answer.attempt)) return;
     this.calls.shortcuts.stopCarrying(answer.id);
-    if (this.attempts.isOutcomeUnknown) this.#isDueAgain = true;
+    if (this.attempts.isOutcomeUnknown || mayFindRoomLater) this.#isDueAgain = true;
     else this.answer = answer;
   }
 

@@ -1,5 +1,5 @@
 import { TUNING } from '../tuning.js';
-import type { WaitForecast } from './wait-forecast.js';
+import type { RecentRate } from './recent-rate.js';
 
 /** Below 1, so that some attempts are quick whenever the delay is only a queue. */
 const MINIMUM = 0.9;
@@ -31,7 +31,7 @@ export class Limiter {
   #heldBack = { to: Infinity, atMs: 0 };
   #interval: { startMs: number; samples: number; slowSamples: number; totalMs: number } | undefined;
 
-  constructor(private readonly forecast: WaitForecast) {}
+  constructor(private readonly rate: RecentRate) {}
 
   get limit(): number {
     return Math.min(this.#limit, this.#ceiling);
@@ -45,14 +45,9 @@ export class Limiter {
     return this.#heldBack.to * 2 ** Math.floor((performance.now() - this.#heldBack.atMs) / EASE_MS);
   }
 
-  /** What the process's own measurements give. A gateway that asks for less may be slow only for a moment. */
-  get ownLimit(): number {
-    return this.#limit;
-  }
-
   /** A little less than carries the best recent rate. Without it, a busy process gives way to the quiet ones until it has nothing. */
   get minimum(): number {
-    const carried = Math.floor(MINIMUM * this.forecast.capacityPerMs * this.#allowedMs);
+    const carried = Math.floor(MINIMUM * this.rate.perMs * this.#allowedMs);
     return Math.max(TUNING.leastInFlight, Math.min(carried, TUNING.mostInFlight));
   }
 

@@ -1,26 +1,30 @@
 import { TUNING } from '../tuning.js';
 import type { RecentOutages } from './recent-outages.js';
-import type { WaitForecast } from './wait-forecast.js';
-
-/** One successor is enough to keep the process in a key's queue, and each further call would wait a whole round longer. */
-const KEPT_BEHIND_HOLDER = 1;
+import { type Waiting, WaitForecast } from './wait-forecast.js';
 
 /** A call that has been trying to get its keys since then. */
 interface Member {
   readonly firstLossMs: number;
 }
 
+/** Those who wait in one line, each with what the line keeps for it. */
+class Line<T> extends Map<Member, T> {
+  /** Few lines last until a sweep, which makes it. */
+  forecast?: WaitForecast;
+}
+
 /** A place in a line. */
 export interface Ticket {
   readonly isFirst: boolean;
-  /** Returns after how long to try again, if the line refuses a call with such a deadline. */
-  retryAfterMsIfRefused(deadlineMs: number): number | undefined;
+  /** Returns after how long to try again, if the line refuses the call. */
+  retryAfterMsIfRefused(call: Waiting): number | undefined;
   leave(): void;
 }
 
 /** A call's part in the count of those that await turns in one share. */
 export interface TurnWait {
-  retryAfterMsIfRefused(deadlineMs: number): number | undefined;
+  retryAfterMsIfRefused(call: Waiting): number | undefined;
+  onServed(): void;
   end(): void;
 }
 
@@ -28,30 +32,29 @@ export interface TurnWait {
  * Lines up the transactions of this process that lost on the same key, so that only one at a time queues at the
  * leader. A transaction stands in at most one line, so lines cannot deadlock.
  *
- * While the process is overloaded, a line that has become slow refuses its youngest calls. So an object that is wanted faster than
- * it can be had costs only its own transactions a refusal. The oldest are never refused, so the process keeps its part of every key.
+ * Each line refuses its youngest calls by the rule of `WaitForecast`. So an object that is wanted faster than it can be had costs only its own
+ * transactions a refusal.
  */
 export class Lines {
   /** Those who wait behind each key's holder, each with what tells it that it holds the key now. */
-  readonly #byKey = new Map<string, Map<Member, () => void>>();
+  readonly #byKey = new Map<string, Line<() => void>>();
   /** Those who await turns in each share, each with when it asked. */
-  readonly #awaitingTurns = new Map<number, Map<Member, number>>();
+  readonly #awaitingTurns = new Map<number, Line<number>>();
 
   constructor(
-    private readonly forecast: WaitForecast,
     private readonly outages: RecentOutages,
   ) {}
 
   join(share: number, key: string, firstLossMs: number, onFirst: () => void): Ticket {
     const name = `${share}:${key}`;
     const member = { firstLossMs };
-    const waiting = this.#byKey.get(name) ?? new Map<Member, () => void>();
+    const waiting = this.#byKey.get(name) ?? new Line<() => void>();
     const ticket = {
       isFirst: !this.#byKey.has(name),
-      retryAfterMsIfRefused: (deadlineMs: number): number | undefined =>
+      retryAfterMsIfRefused: (call: Waiting): number | undefined =>
         ticket.isFirst
           ? undefined
-          : this.#retryAfterMsIfRefused(share, waiting, KEPT_BEHIND_HOLDER, member, deadlineMs),
+          : this.#retryAfterMsIfRefused(share, waiting, member, call),
       leave: () => {
         waiting.delete(member);
         if (!ticket.isFirst) return;
@@ -64,6 +67,7 @@ export class Lines {
     if (!ticket.isFirst) {
       waiting.set(member, () => {
         waiting.delete(member);
+        waiting.forecast?.onServed();
         ticket.isFirst = true;
         onFirst();
       });
@@ -74,11 +78,12 @@ export class Lines {
   /** The calls that await turns in one share count as a line too, since each holds off other processes for as long as it waits. */
   awaitTurn(share: number, firstLossMs: number): TurnWait {
     const member = { firstLossMs };
-    const waiting = this.#awaitingTurns.get(share) ?? new Map<Member, number>();
+    const waiting = this.#awaitingTurns.get(share) ?? new Line<number>();
     this.#awaitingTurns.set(share, waiting.set(member, performance.now()));
     return {
-      retryAfterMsIfRefused: (deadlineMs) =>
-        this.#retryAfterMsIfRefused(share, waiting, TUNING.leastInFlight, member, deadlineMs),
+      retryAfterMsIfRefused: (call) =>
+        this.#retryAfterMsIfRefused(share, waiting, member, call),
+      onServed: () => waiting.forecast?.onServed(),
       end: () => {
         waiting.delete(member);
         if (waiting.size === 0) this.#awaitingTurns.delete(share);
@@ -86,33 +91,13 @@ export class Lines {
     };
   }
 
-  /** Judges a line that is kept elsewhere by the same rule. */
-  retryAfterMsBehindHolder(line: ReadonlyMap<Member, unknown>, member: Member, deadlineMs: number): number | undefined {
-    return this.#retryAfterMsIfRefused(0, line, KEPT_BEHIND_HOLDER, member, deadlineMs);
-  }
-
   awaitingTurnsIn(share: number): number {
     return this.#awaitingTurns.get(share)?.size ?? 0;
   }
 
-  #retryAfterMsIfRefused(
-    share: number,
-    line: ReadonlyMap<Member, unknown>,
-    keptIfSlow: number,
-    member: Member,
-    deadlineMs: number,
-  ): number | undefined {
-    const [first = member] = line.keys();
-    const nowMs = performance.now();
-    const firstWaitedMs = nowMs - first.firstLossMs;
-    // Calls with tiny deadlines can fake a trend, so a few calls in a line that moves are never refused.
-    const kept = firstWaitedMs > TUNING.slowQueueMs ? keptIfSlow : TUNING.leastInFlight;
-    const refuses =
-      this.#isBacklog(share, member, nowMs) ||
-      (first !== member && line.size > kept && this.forecast.predictedWaitBehindMs(firstWaitedMs) > deadlineMs);
-    if (!refuses) return undefined;
-    this.forecast.onRefused();
-    return this.forecast.retryAfterBehindMs(firstWaitedMs);
+  #retryAfterMsIfRefused(share: number, line: Line<unknown>, member: Member, call: Waiting): number | undefined {
+    if (this.#isBacklog(share, member, performance.now())) return TUNING.slowQueueMs;
+    return (line.forecast ??= new WaitForecast()).retryAfterMsIfRefused(call);
   }
 
   /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */

@@ -1,6 +1,6 @@
 import { entryOf } from '../kernel/maps.js';
 import { describeKey } from '../values/collection-keys.js';
-import type { Lines } from './lines.js';
+import { type Waiting, WaitForecast } from './wait-forecast.js';
 
 /**
  * How a call writes an entry or a field. Calls with different modes never pass each other.
@@ -21,7 +21,6 @@ const OPEN_WAVE = 8;
 /** One call's standing. */
 export interface Place {
   readonly number: number;
-  readonly firstLossMs: number;
   readonly onMoved: () => void;
   marks: Marks;
   /** What its last whole run has written, or all its runs once one has picked other entries. */
@@ -39,6 +38,8 @@ interface Line {
   waiting: Map<Place, Mode>;
   waveMode: Mode;
   highestNumber: number;
+  /** Few lines last until a sweep, which makes it. */
+  forecast?: WaitForecast;
 }
 
 /**
@@ -57,8 +58,6 @@ export class WriteOrder {
   readonly #unrun = new Set<Place>();
   readonly #awaitingRuns = new Set<Place>();
   #lastNumber = 0;
-
-  constructor(private readonly refusals: Lines) {}
 
   begin(onMoved: () => void): Place {
     const [number, firstLossMs] = [++this.#lastNumber, performance.now()];
@@ -121,12 +120,12 @@ export class WriteOrder {
     }
   }
 
-  /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline. */
-  retryAfterMsIfRefused(place: Place, deadlineMs: number): number | undefined {
+  /** Returns after how long to try again, if a line in which it waits refuses the call. */
+  retryAfterMsIfRefused(place: Place, call: Waiting): number | undefined {
     const name = this.#awaitedAlone(place);
     return name === undefined
       ? undefined
-      : this.refusals.retryAfterMsBehindHolder(this.#lines.get(name)!.waiting, place, deadlineMs);
+      : (this.#lines.get(name)!.forecast ??= new WaitForecast()).retryAfterMsIfRefused(call);
   }
 
   /** Names the entry of that line for people. */
@@ -191,6 +190,7 @@ export class WriteOrder {
       const isCovered = covers.next().value === mode;
       const mayJoin = mode === line.waveMode && (mode === 'commutes' || (mode !== 'alone' && isOpen && isCovered));
       if (wave.size > 0 && !mayJoin) return;
+      line.forecast?.onServed();
       waiting.delete(place);
       wave.set(place, (line.waveMode = mode));
       place.after = Math.max(place.after, commitTime);

@@ -306,8 +306,8 @@ export class ScriptedGateway {
     return this.#say(writeId(new Writer().byte(11), id).varint(turn).varint(rank).varint(limitMicros));
   }
 
-  refuse(id: TransactionId): Promise<void> {
-    return this.#say(writeId(new Writer().byte(10), id).varint(1).byte(8).string('No leader.'));
+  refuse(id: TransactionId, code = 8): Promise<void> {
+    return this.#say(writeId(new Writer().byte(10), id).varint(1).byte(code).string('No leader.'));
   }
 
   /** Shows that the gateway is alive, and answers no probe. */

@@ -79,7 +79,7 @@ public sealed interface Outcome<T extends @Nullable Object> {
      *
      * @param message what happened, and what to do
      * @param retryAfter how long to wait before trying again, if it was refused as {@link RefusalReason#OVERLOADED} or for a
-     *     view that stood still, and otherwise zero. Calls that are tried again sooner count as more overload
+     *     view that stood still, and otherwise zero
      */
     record Refused<T extends @Nullable Object>(
             TransactionId id, RefusalReason reason, String message, Duration retryAfter) implements Outcome<T> {

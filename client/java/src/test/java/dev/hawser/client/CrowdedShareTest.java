@@ -42,7 +42,7 @@ class CrowdedShareTest extends ClientStory {
 
     @Test
     void aShareThatIsWantedTooOftenRefusesItsNewcomersInGoodTime() {
-        for (int round = 0; round < 400; round++) {
+        for (int round = 0; round < 800; round++) {
             keepInProgress(inProgress + KEYS, 1);
         }
 

@@ -1,5 +1,9 @@
 package dev.hawser.client;
 
+import dev.hawser.kernel.wire.Problem;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -39,9 +43,9 @@ class OverloadTest extends ClientStory {
     private int committed;
 
     @Test
-    void twiceTheCapacityKeepsTheClusterBusyWithAShortQueueAndTheRestIsRefusedUnrun() {
+    void twiceTheCapacityKeepsTheClusterBusyWithAShortQueueThereAndTheRestIsRefusedUnrun() {
         run(2, () -> start(5));
-        run(5, () -> start(20));
+        run(7, () -> start(20));
 
         committed = 0;
         run(10, () -> {
@@ -51,7 +55,8 @@ class OverloadTest extends ClientStory {
         assertThat(committed).isEqualTo(10_000);
         assertThat(failed).hasSizeGreaterThan(9_000).allMatch(OverloadTest::isOverloaded);
 
-        run(3, () -> start(5));
+        // The process has kept two thirds of a deadline's work, and half of the capacity is free for that.
+        run(14, () -> start(5));
         assertThat(atCluster).isEmpty();
         assertThat(bodiesRun + failed.size()).isEqualTo(started);
     }
@@ -81,8 +86,9 @@ class OverloadTest extends ClientStory {
         gateway.send(new ToProcess.Opened(gateway.take(ToGateway.Open.class).request(), List.of(3)), end(++time));
         assertThat(done(opening)).hasSize(1);
 
+        run(1, () -> start(9));
         failed.clear();
-        run(3, () -> start(9));
+        run(10, () -> start(9));
         assertThat(failed).isEmpty();
     }
 
@@ -97,32 +103,89 @@ class OverloadTest extends ClientStory {
         assertThat(failed).isEmpty();
     }
 
-    @Test
-    void callersThatTryAgainAtOnceAreNotTakenForAnOverloadThatNeverEnds() {
+    /** The cluster serves all of them within two thirds of their deadline. */
+    @ParameterizedTest
+    @CsvSource({"1000, 1", "3000, 30", "3000, 200", "6000, 1", "6000, 450"})
+    void callersThatTryAgainAreRefusedNothingASecondAfterTheOverload(int callers, int meanStepsBetweenTries) {
         run(2, () -> start(5));
-        run(10, () -> start(20));
-        Runnable keepAThousandInProgress = () -> start(1_000 - (started - committed - failed.size()));
-        run(20, keepAThousandInProgress);
+        run(12, () -> start(20));
+        var random = new Random(1);
+        Runnable tryAgain = () -> start((int) random.ints(Math.max(0, callers - inProgress()), 0, meanStepsBetweenTries)
+                .filter(draw -> draw == 0)
+                .count());
+        run(1, tryAgain);
 
         int refusedBefore = failed.size();
-        int committedBefore = committed;
-        run(10, keepAThousandInProgress);
+        run(20, tryAgain);
 
-        assertThat(failed.size()).isEqualTo(refusedBefore);
-        assertThat(committed - committedBefore).isEqualTo(10_000);
+        assertThat(failed).hasSize(refusedBefore);
+    }
+
+    /** One thread runs a hundred bodies a second, so the queue is as long as the deadline. */
+    @Test
+    void aProcessThatIsShortOfThreadsCommitsNearlyEveryBodyThatItRuns() {
+        Deque<Runnable> tasks = new ArrayDeque<>();
+        executor = tasks::add;
+        Runnable eachStep = () -> {
+            start(Math.min(20, 1_500 - inProgress()));
+            int most = bodiesRun + (nowMillis < 2_000 ? 10 : 1);
+            while (bodiesRun < most && !tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        };
+        run(12, eachStep);
+
+        int runBefore = bodiesRun;
+        int committedBefore = committed;
+        run(20, eachStep);
+
+        assertThat(bodiesRun - runBefore).isGreaterThan(1_900);
+        assertThat(committed - committedBefore).isGreaterThan(1_900);
+    }
+
+    /** These are the commits of each second after a leader froze on 46 machines, where the load was 58,000. */
+    @Test
+    void aNewLeaderThatTakesEightSecondsToComeUpToSpeedFailsNoCall() {
+        Runnable usualLoad = () -> start(58);
+        capacityPerStep = 90;
+        run(2, usualLoad);
+        for (int thousands : new int[] {1, 3, 6, 9, 12, 19, 40}) {
+            capacityPerStep = thousands;
+            run(1, usualLoad);
+        }
+        capacityPerStep = 90;
+        run(12, usualLoad);
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
     }
 
     @Test
-    void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
-        run(2, () -> start(5));
-        run(10, () -> start(20));
-        Runnable keepAThousandInProgress = () -> start(1_000 - (started - committed - failed.size()));
-        run(7, keepAThousandInProgress);
+    void anAttemptForWhichTheGatewayHasNoRoomYetIsSentAgain() {
+        start(1);
+        Attempt attempt = gateway.take(ToGateway.Submit.class).attempt();
+        gateway.send(new ToProcess.HoldBack());
+        gateway.send(new ToProcess.Refused(attempt.id(), 1, new Problem(Problem.Code.OVERLOADED, "no room")));
 
-        int refusedBefore = failed.size();
-        run(1, keepAThousandInProgress);
+        run(1, () -> {});
 
-        assertThat(failed.size()).isEqualTo(refusedBefore);
+        assertThat(committed).isEqualTo(1);
+        assertThat(bodiesRun).isEqualTo(1);
+    }
+
+    @Test
+    void andItsCallIsRefusedInTimeIfThereNeverIsAny() {
+        start(1);
+        for (int step = 0; step < 70; step++) {
+            gateway.send(new ToProcess.HoldBack());
+            for (ToGateway.Submit copy : gateway.takeAll(ToGateway.Submit.class)) {
+                gateway.send(
+                        new ToProcess.Refused(copy.attempt().id(), 1, new Problem(Problem.Code.OVERLOADED, "no room")));
+            }
+            loop.passMillis(100);
+        }
+
+        assertThat(failed).singleElement().matches(OverloadTest::isOverloaded);
     }
 
     @Test
@@ -174,9 +237,12 @@ class OverloadTest extends ClientStory {
     void aClusterThatStaysSlowIsAnOverloadedOne() {
         run(2, () -> start(5));
         capacityPerStep = 2;
-        run(7, () -> start(5));
+        run(14, () -> start(5));
+        committed = 0;
+        run(10, () -> start(5));
 
-        assertThat(failed).hasSizeGreaterThan(500).allMatch(OverloadTest::isOverloaded);
+        assertThat(failed).hasSizeGreaterThan(5_000).allMatch(OverloadTest::isOverloaded);
+        assertThat(committed).isEqualTo(2_000);
     }
 
     @Test
@@ -201,7 +267,7 @@ class OverloadTest extends ClientStory {
                 hot.add(rewriteTheHotSlot());
             }
         });
-        run(2, () -> start(5));
+        run(8, () -> start(5));
 
         assertThat(failed).isEmpty();
         assertThat(committed).isEqualTo(started);
@@ -248,6 +314,10 @@ class OverloadTest extends ClientStory {
                     })
                     .thenAccept(this::count);
         }
+    }
+
+    private int inProgress() {
+        return started - committed - failed.size();
     }
 
     private void count(Outcome<?> outcome) {

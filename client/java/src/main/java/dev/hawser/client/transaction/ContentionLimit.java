@@ -1,7 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.ClientTuning;
-import dev.hawser.kernel.runtime.WaitForecast;
+import dev.hawser.kernel.runtime.RecentRate;
 
 /**
  * Limits the attempts in flight of a very busy process while many of them lose to other processes. A queue at the leader makes snapshots
@@ -14,7 +14,7 @@ final class ContentionLimit {
     /** Fewer losses than one in so many cost the leader less than a lower limit would leave it idle. */
     private static final int VERDICTS_PER_LOSS = 12;
 
-    private final WaitForecast forecast;
+    private final RecentRate rate;
     private final int least;
     private final int most;
     private int limit;
@@ -24,8 +24,8 @@ final class ContentionLimit {
     private int losses;
     private long quickestMicros = Long.MAX_VALUE;
 
-    ContentionLimit(ClientTuning tuning, WaitForecast forecast) {
-        this.forecast = forecast;
+    ContentionLimit(ClientTuning tuning, RecentRate rate) {
+        this.rate = rate;
         least = Math.max(tuning.leastInFlight(), 4 * tuning.busyCalls());
         most = tuning.mostInFlight();
         limit = most;
@@ -49,7 +49,7 @@ final class ContentionLimit {
         }
         boolean isContended = losses > verdicts / VERDICTS_PER_LOSS && inFlight >= least / 2;
         int next = isContended ? used - used / 16 : limit + 1 + limit / 32;
-        int minimum = Math.max(least, forecast.servedIn(quickestMicros + quickestMicros / 2));
+        int minimum = Math.max(least, rate.servedIn(quickestMicros + quickestMicros / 2));
         limit = Math.min(Math.max(next, minimum), most);
         verdicts = 0;
         losses = 0;

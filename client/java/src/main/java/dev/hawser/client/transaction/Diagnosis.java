@@ -108,18 +108,6 @@ final class Diagnosis {
         return calls.admission.viewStandsStill() ? staleView() : refused(RefusalReason.OVERLOADED, Admission.TOO_FAST);
     }
 
-    /** Returns the refusal for a call whose queue is predicted to outlast its deadline, or null. */
-    @Nullable
-    Ending refusalIfHopeless(Stage stage, Lines.Member lines, long nowMicros) {
-        long allowedMicros = call.timing.allowedMicros;
-        if (stage == Stage.QUEUED && calls.admission.entrance.refuses(allowedMicros)) {
-            return refusedByAdmission();
-        }
-        boolean waitsForKeys = stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN;
-        long retryAfterMicros = waitsForKeys ? lines.retryAfterMicrosIfRefused(nowMicros, allowedMicros) : 0;
-        return retryAfterMicros > 0 ? refusedByLine(retryAfterMicros) : null;
-    }
-
     /** Refuses a call that cannot get through its line in time. */
     Ending refusedByLine(long retryAfterMicros) {
         if (calls.admission.viewStandsStill() || contested == null) {
@@ -239,12 +227,6 @@ final class Diagnosis {
     /** Says where the time went. Other transactions are blamed only if the body, the link and the view are not. */
     Ending outOfTime(Stage stage) {
         long allowedMicros = call.timing.allowedMicros;
-        // A line that is as long as the deadline stops growing only by such endings. A tiny deadline passes in any
-        // line.
-        if ((stage == Stage.IN_ORDER || stage == Stage.IN_LINE || stage == Stage.AWAITING_TURN)
-                && allowedMicros > calls.tuning.slowQueueMicros()) {
-            calls.admission.overall().onRefused(1);
-        }
         boolean isInBody = stage == Stage.RUNNING && call.timing.isInBody(call.runs());
         long bodyMicros = call.timing.bodyMicros() + (isInBody ? call.timing.inStageMicros(calls.loop.nowMicros()) : 0);
         Connection connection = calls.connection;

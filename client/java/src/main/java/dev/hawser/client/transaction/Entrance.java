@@ -1,7 +1,6 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.client.threads.SharedCount;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What a new call sees of the {@link Admission} on its own thread, so that refusing it costs the loop nothing. Any thread may use it.
@@ -13,13 +12,14 @@ final class Entrance {
 
     volatile boolean hasQueue;
     volatile boolean viewStandsStill;
-    volatile long predictedWaitMicros;
+
+    /** A new call with a shorter deadline is refused. */
+    volatile long shortestDeadlineMicros;
 
     /** When a call that is refused now should be tried again. */
     volatile long retryAfterMicros;
 
     private final SharedCount inProgress = new SharedCount();
-    private final AtomicInteger refused = new AtomicInteger();
 
     /** Counts a call in, and tells whether there is memory for it. Either way it must be counted out. */
     boolean countIn() {
@@ -30,22 +30,9 @@ final class Entrance {
         inProgress.add(-1);
     }
 
-    int inProgress() {
-        return inProgress.get();
-    }
-
-    /** Tells whether a call with such a deadline is refused, and if so counts it. */
+    /** Tells whether a new call with such a deadline is refused. */
     boolean refuses(long allowedMicros) {
-        boolean refuses = predictedWaitMicros > allowedMicros;
-        if (refuses) {
-            refused.incrementAndGet();
-        }
-        return refuses;
-    }
-
-    /** Returns how many calls have been refused since it was last asked. */
-    int takeRefused() {
-        return refused.get() > 0 ? refused.getAndSet(0) : 0;
+        return defersBodies() && allowedMicros < shortestDeadlineMicros;
     }
 
     /**

@@ -1,8 +1,8 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.runtime.WaitForecast;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
-import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,28 +28,27 @@ import org.jspecify.annotations.Nullable;
  * nearer. They wait in the line of the whole share, holding nothing. A few of them run again whenever a call frees keys there,
  * so however many wait, a commit costs only a few runs.
  *
- * <p>While the process is overloaded, a line that has become slow refuses its youngest calls, by the rule of {@link WaitForecast}. So
- * an object that is wanted faster than it can be had costs only its own transactions a refusal. The calls that await turns in one
- * share count as a line too, since each of them holds off other processes for as long as it waits. The oldest in a line are
- * never refused, so the process keeps its part of every key.
+ * <p>Each line refuses its youngest calls by the rule of {@link WaitForecast}. So an object that is wanted faster than it can be had costs only
+ * its own transactions a refusal. The calls that await turns in one share count as a line too, since each of them holds off other processes for
+ * as long as it waits.
  */
 final class Lines {
     private static final long[] NO_KEYS = {};
 
     private final ClientTuning tuning;
-    private final WaitForecast forecast;
+    private final Admission admission;
     private final RecentOutages outages;
     private final HolderTable<Member> holders = new HolderTable<>();
 
     /** Those who wait behind the holders, by the keys' hashes. Most keys have none. */
-    private final HolderTable<KeyLine> byKey = new HolderTable<>();
+    private final HolderTable<Line> byKey = new HolderTable<>();
 
-    private final Map<ShareHandle, Set<Member>> byShare = new LinkedHashMap<>();
-    private final Map<ShareHandle, Set<Member>> awaitingTurns = new HashMap<>();
+    private final Map<ShareHandle, Line> byShare = new LinkedHashMap<>();
+    private final Map<ShareHandle, Line> awaitingTurns = new HashMap<>();
     private long lastArrival;
 
-    Lines(ClientTuning tuning, WaitForecast forecast, RecentOutages outages) {
-        this.forecast = forecast;
+    Lines(ClientTuning tuning, Admission admission, RecentOutages outages) {
+        this.admission = admission;
         this.outages = outages;
         this.tuning = tuning;
     }
@@ -63,13 +62,13 @@ final class Lines {
 
     /** Returns how many calls await turns in the share. */
     int awaitingTurnsIn(ShareHandle share) {
-        Set<Member> waiting = awaitingTurns.get(share);
-        return waiting == null ? 0 : waiting.size();
+        Line line = awaitingTurns.get(share);
+        return line == null ? 0 : line.waiting.size();
     }
 
-    private static void letRun(Set<Member> shareLine, int calls) {
-        for (int i = 0; i < calls && !shareLine.isEmpty(); i++) {
-            Member next = shareLine.iterator().next();
+    private static void letRun(Line shareLine, int calls) {
+        for (int i = 0; i < calls && !shareLine.waiting.isEmpty(); i++) {
+            Member next = shareLine.waiting.iterator().next();
             next.leave();
             next.call.onAtFrontOfLine();
         }
@@ -136,8 +135,8 @@ final class Lines {
             leave();
             arrival = arrival == 0 ? ++lastArrival : arrival;
             awaitedShare = share;
-            byShare.computeIfAbsent(share, unused -> new TreeSet<>(Comparator.comparingLong(member -> member.arrival)))
-                    .add(this);
+            byShare.computeIfAbsent(share, unused -> new Line(share, new TreeSet<>(Comparator.comparingLong(member -> member.arrival))))
+                    .waiting.add(this);
         }
 
         /** Holds what the attempt writes. A blind write need not go alone, so it lets those behind it go too. */
@@ -158,19 +157,21 @@ final class Lines {
                 turnShare = key.share;
                 turnWaitBeganMicros = nowMicros;
                 awaitingTurns
-                        .computeIfAbsent(turnShare, unused -> new LinkedHashSet<>())
-                        .add(this);
+                        .computeIfAbsent(turnShare, share -> new Line(share, new LinkedHashSet<>()))
+                        .waiting.add(this);
             }
         }
 
-        void onTurnWaitEnded() {
+        void onTurnWaitEnded(boolean goesOn) {
             if (turnShare == null) {
                 return;
             }
-            Set<Member> others = Objects.requireNonNull(awaitingTurns.get(turnShare));
-            others.remove(this);
-            if (others.isEmpty()) {
+            Line others = Objects.requireNonNull(awaitingTurns.get(turnShare));
+            others.waiting.remove(this);
+            if (others.waiting.isEmpty()) {
                 awaitingTurns.remove(turnShare);
+            } else if (goesOn) {
+                others.onServed();
             }
             turnShare = null;
         }
@@ -189,9 +190,9 @@ final class Lines {
             keyCount = 0;
             linesAwaited = 0;
             if (awaitedShare != null) {
-                Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
-                line.remove(this);
-                if (line.isEmpty()) {
+                Line line = Objects.requireNonNull(byShare.get(awaitedShare));
+                line.waiting.remove(this);
+                if (line.waiting.isEmpty()) {
                     byShare.remove(awaitedShare);
                 }
                 awaitedShare = null;
@@ -201,53 +202,39 @@ final class Lines {
         /** Lets some of those run again who wait for any keys of the shares that the call has committed to. */
         void onCommitInView(Submission attempt) {
             for (int i = 0; !byShare.isEmpty() && i < attempt.shares.size(); i++) {
-                Set<Member> line = byShare.get(attempt.shares.get(i));
+                Line line = byShare.get(attempt.shares.get(i));
                 if (line != null) {
+                    line.onServed();
                     letRun(line, tuning.rerunsPerCommit());
                 }
             }
         }
 
-        /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. */
-        long retryAfterMicrosIfRefused(long nowMicros, long allowedMicros) {
-            if (turnShare != null) {
-                Set<Member> line = Objects.requireNonNull(awaitingTurns.get(turnShare));
-                return judge(turnShare, line, tuning.leastInFlight(), nowMicros, allowedMicros);
+        /** Returns after how long to try again, if a line in which it waits refuses it, or else 0. */
+        long retryAfterMicrosIfRefused(long nowMicros) {
+            Line line = turnShare == null ? awaitedLine() : awaitingTurns.get(turnShare);
+            if (line == null) {
+                return 0;
+            } else if (isBacklog(line.share, nowMicros)) {
+                return tuning.slowQueueMicros();
             }
-            if (awaitedShare != null) {
-                Set<Member> line = Objects.requireNonNull(byShare.get(awaitedShare));
-                return judge(awaitedShare, line, tuning.leastInFlight(), nowMicros, allowedMicros);
-            }
-            for (int i = 0; i < keyCount; i++) {
-                KeyLine line = byKey.get(keys[i]);
-                if (line != null && isHeldByAnother(keys[i])) {
-                    // One successor keeps the process in the key's queue, and each further call waits a round longer.
-                    return judge(line.share, line.waiting, 1, nowMicros, allowedMicros);
-                }
-            }
-            return 0;
+            line.forecast = line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
+            return admission.retryAfterMicrosIfRefusedBy(line.forecast, call.timing, nowMicros);
         }
 
-        private long judge(ShareHandle share, Set<Member> line, int keptIfSlow, long nowMicros, long allowedMicros) {
-            Member first = line.iterator().next();
-            long waitedMicros = first.call.diagnosis.sinceFirstLossMicros(nowMicros);
-            // Calls with tiny deadlines can fake a trend, so a few calls in a line that moves are never refused.
-            int kept = waitedMicros > tuning.slowQueueMicros() ? keptIfSlow : tuning.leastInFlight();
-            boolean refuses = isBacklog(share, nowMicros)
-                    || (!equals(first)
-                            && line.size() > kept
-                            && forecast.predictedWaitBehindMicros(waitedMicros) > allowedMicros);
-            if (!refuses) {
-                return 0;
+        private @Nullable Line awaitedLine() {
+            for (int i = 0; i < keyCount; i++) {
+                if (isHeldByAnother(keys[i])) {
+                    return byKey.get(keys[i]);
+                }
             }
-            forecast.onRefused(1);
-            return forecast.retryAfterBehindMicros(waitedMicros);
+            return awaitedShare == null ? null : byShare.get(awaitedShare);
         }
 
         /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */
         private boolean isBacklog(ShareHandle share, long nowMicros) {
-            Set<Member> atLeader = awaitingTurns.get(share);
-            Member oldest = atLeader == null ? this : atLeader.iterator().next();
+            Line atLeader = awaitingTurns.get(share);
+            Member oldest = atLeader == null ? this : atLeader.waiting.iterator().next();
             return !equals(oldest)
                     && outages.refuses(
                             share.id(),
@@ -280,9 +267,9 @@ final class Lines {
             if (!isHeldByAnother(key)) {
                 return;
             }
-            KeyLine line = byKey.get(key.hash);
+            Line line = byKey.get(key.hash);
             if (line == null) {
-                line = new KeyLine(key.share, new LinkedHashSet<>());
+                line = new Line(key.share, new LinkedHashSet<>());
                 byKey.put(key.hash, line);
             }
             if (line.waiting.add(this)) {
@@ -306,7 +293,7 @@ final class Lines {
         }
 
         private void leave(long key) {
-            KeyLine line = byKey.get(key);
+            Line line = byKey.get(key);
             if (line == null) {
                 holders.remove(key);
                 return;
@@ -318,6 +305,7 @@ final class Lines {
                 byKey.remove(key);
             }
             if (!equals(waiter)) {
+                line.onServed();
                 holders.put(key, waiter);
                 if (--waiter.linesAwaited == 0) {
                     waiter.call.onAtFrontOfLine();
@@ -326,6 +314,24 @@ final class Lines {
         }
     }
 
-    /** Those who wait behind the holder of one key, who are never none. */
-    private record KeyLine(ShareHandle share, Set<Member> waiting) {}
+    /** Those who wait behind the holder of one key, for any keys of a share, or for turns in one. They are never none. */
+    private static final class Line {
+        final ShareHandle share;
+        final Set<Member> waiting;
+
+        /** Few lines last until a sweep, which makes it. */
+        @Nullable
+        WaitForecast forecast;
+
+        Line(ShareHandle share, Set<Member> waiting) {
+            this.share = share;
+            this.waiting = waiting;
+        }
+
+        void onServed() {
+            if (forecast != null) {
+                forecast.onServed();
+            }
+        }
+    }
 }

@@ -61,7 +61,7 @@ final class Rejections {
             delivery.resend();
         } else if (deleted != null) {
             deletion().onRefused(refusal, deleted);
-        } else if (attempts.isOutcomeUnknown()) {
+        } else if (attempts.isOutcomeUnknown() || mayFindRoomLater(refusal.problem())) {
             delivery.resendSoon();
         } else if (refusal.problem().code() == Problem.Code.NO_SUCH_SHARE
                 && call.remotes.forgetSharesOf(call.submission())) {
@@ -70,6 +70,13 @@ final class Rejections {
         } else {
             call.end(call.diagnosis.refused(refusal.problem()));
         }
+    }
+
+    /** A gateway that only lacks room for the moment asks the process to hold back before it refuses. */
+    private boolean mayFindRoomLater(Problem problem) {
+        return problem.code() == Problem.Code.OVERLOADED
+                && calls.admission.isHeldBack()
+                && call.timing.hasTimeForABusyGatewayAfter(calls.tuning.resendAfterRefusalMicros());
     }
 
     Deletion deletion() {

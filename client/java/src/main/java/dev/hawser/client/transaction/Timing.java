@@ -14,6 +14,10 @@ final class Timing {
     final long allowedMicros;
 
     private final Calls calls;
+
+    /** When a run that has yet to get a thread is no longer worth one. */
+    private volatile long runByMicros;
+
     private long stageSinceMicros;
     private int runsEnded;
     private long bodyMicros;
@@ -27,6 +31,7 @@ final class Timing {
         this.allowedMicros = allowedMicros;
         stageSinceMicros = calls.loop.nowMicros();
         deadlineMicros = stageSinceMicros + allowedMicros;
+        runByMicros = deadlineMicros;
     }
 
     void onNewStage(Stage ended, Stage next, @Nullable StageListener listener) {
@@ -85,9 +90,30 @@ final class Timing {
         return hasWaitedForSession;
     }
 
+    /**
+     * Tells whether a call at the front of the admission's queue should leave its room to the next. It must have clearly more time than
+     * sending takes. Else a queue as long as the deadline would run every body, and send none.
+     */
+    boolean isTooLateToBegin(boolean hasRun) {
+        long leftMicros = deadlineMicros - calls.clock.nowMicros();
+        long runMicros = hasRun ? 0 : Math.min(2 * calls.admission.runMicros(), busyMarginMicros());
+        return leftMicros <= neededForAnswerMicros() + runMicros
+                || (calls.admission.isHeldBack() && !hasTimeForABusyGatewayAfter(0));
+    }
+
+    /** The executor has a queue too, at whose front the call needs the same margin. */
+    void onLetInToRun() {
+        runByMicros = deadlineMicros - Math.min(2 * neededForAnswerMicros(), busyMarginMicros());
+    }
+
+    /** Any thread may call it. */
+    boolean isTooLateToRun() {
+        return calls.loop.nowMicros() >= runByMicros;
+    }
+
     /** A gateway that is behind can take seconds to answer, so the usual margin would leave many outcomes unknown. */
-    boolean isTooLateForABusyGateway() {
-        return deadlineMicros - calls.loop.nowMicros() < busyMarginMicros();
+    boolean hasTimeForABusyGatewayAfter(long micros) {
+        return deadlineMicros - calls.clock.nowMicros() - micros >= busyMarginMicros();
     }
 
     private long busyMarginMicros() {
@@ -103,11 +129,15 @@ final class Timing {
     void onRunEnded(int runs, long inBodyMicros, long nowMicros) {
         long tookMicros = inStageMicros(nowMicros);
         runsEnded = runs;
+        if (runByMicros != deadlineMicros) {
+            runByMicros = deadlineMicros;
+        }
         bodyMicros += inBodyMicros;
         lastBodyMicros = inBodyMicros;
         longestMicros = Math.max(longestMicros, tookMicros);
         threadWaitMicros = Math.max(0, tookMicros - inBodyMicros);
         calls.threadWaits.add(threadWaitMicros);
+        calls.admission.onRun(tookMicros);
     }
 
     /** Tells whether a run is under way, given how many have begun. */

@@ -1,8 +1,8 @@
 package dev.hawser.client.transaction;
 
+import dev.hawser.kernel.runtime.WaitForecast;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.transaction.WriteMarks.Mode;
-import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class WriteOrder {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final ClientTuning tuning;
-    private final WaitForecast forecast;
+    private final Admission admission;
     private final AtomicLong lastNumber = new AtomicLong();
     private final HolderTable<Line> lines = new HolderTable<>();
 
@@ -117,6 +117,10 @@ final class WriteOrder {
         int waveSize;
         Mode waveMode;
 
+        /** Few lines last until a sweep, which makes it. */
+        @Nullable
+        WaitForecast forecast;
+
         Line(Place first, Mode mode) {
             places.put(first, mode);
             waveEnd = first;
@@ -133,9 +137,9 @@ final class WriteOrder {
         }
     }
 
-    WriteOrder(ClientTuning tuning, WaitForecast forecast) {
+    WriteOrder(ClientTuning tuning, Admission admission) {
+        this.admission = admission;
         this.tuning = tuning;
-        this.forecast = forecast;
     }
 
     /** Gives a call its place, on the thread that starts it. A thread that has only made blocking calls needs none, as those cannot overlap. */
@@ -239,22 +243,15 @@ final class WriteOrder {
         return null;
     }
 
-    /** Returns after how long to try again, if a line in which it waits refuses a call with such a deadline, or else 0. The rule is that of {@link Lines}. */
-    long retryAfterMicrosIfRefused(Place place, long nowMicros, long allowedMicros) {
+    /** Returns after how long to try again, if a line in which it waits refuses the call, or else 0. */
+    long retryAfterMicrosIfRefused(Place place, Timing timing, long nowMicros) {
         for (int slot = place.marks.next(0); slot >= 0; slot = place.marks.next(slot + 1)) {
             Line line = lines.get(place.marks.hashAt(slot));
             if (line == null || line.isInWave(place) || line.places.get(place) != Mode.ALONE) {
                 continue;
             }
-            Place first = Objects.requireNonNull(line.firstWaiting()).getKey();
-            long waitedMicros = Objects.requireNonNull(first.call).timing.inStageMicros(nowMicros);
-            int kept = waitedMicros > tuning.slowQueueMicros() ? 1 : tuning.leastInFlight();
-            if (first.number != place.number
-                    && line.places.size() - line.waveSize > kept
-                    && forecast.predictedWaitBehindMicros(waitedMicros) > allowedMicros) {
-                forecast.onRefused(1);
-                return forecast.retryAfterBehindMicros(waitedMicros);
-            }
+            line.forecast = line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
+            return admission.retryAfterMicrosIfRefusedBy(line.forecast, timing, nowMicros);
         }
         return 0;
     }
@@ -346,6 +343,9 @@ final class WriteOrder {
                 if (!isOpen || cover == null || cover.getValue() != mode) {
                     return;
                 }
+            }
+            if (line.forecast != null) {
+                line.forecast.onServed();
             }
             line.waveEnd = place;
             line.waveSize++;

@@ -7,7 +7,7 @@
  * <h2>Overload</h2>
  *
  * <p>Work waits in the process, before its body has run, where it has no snapshot to go stale and costs the cluster
- * nothing (journal/decisions/client/admission.md).
+ * nothing (journal/decisions/client/refusing-by-the-queue.md).
  *
  * <ol>
  *   <li><b>A limit on delay.</b> A process limits its attempts in flight by how long they take to come back in its view. If
@@ -17,22 +17,16 @@
  *       what was sent. A slow denial counts as a slow attempt, and one that has overtaken a backlog does not count.
  *   <li><b>A limit on losses.</b> While over one attempt in twelve loses to another process, a process with over 256 in
  *       flight sends fewer, but always enough to fill its link ({@code ContentionLimit}).
- *   <li><b>One rule for refusing.</b> A call is refused if its predicted wait passes its deadline, and is told when to
- *       try again. The prediction takes the queue's best rate of the last 6.5 s, so a shorter slow spell costs only
- *       time. It also expects an overload to go on, so the longer one has lasted, the shorter the queue that is kept.
- *       Nothing is refused while the work in hand does not grow: a burst only waits, and refusals stop when the
- *       overload does. Callers that repeat refused calls look like an overload. So a lasting one pauses its refusals
- *       for 1.5 s when its excess halves or doubles, and every 6.5 s. Such callers then all get in.
+ *   <li><b>One rule for refusing.</b> A call is refused if those ahead of it would take over two thirds of the time that it has left,
+ *       and is told when to try again. The queue must have stood for two thirds of the call's deadline, so a burst or a
+ *       stall only costs time ({@code WaitForecast}).
  *   <li><b>Each queue applies that rule for itself:</b> the process's, that of each busy key or share in the process,
  *       and in a gateway that of each group. So a hot key harms only its own callers, and a gateway is protected from
  *       clients that do not hold back. A lane sends a group only what that serves in 0.3 s, and at least 256 attempts.
  *       The rest wait in the lane, but for reruns and a process's only attempt. A process whose attempt has waited
- *       there for 0.7 s is asked to halve its limit. A line for keys is too short to show a trend. It takes that of its
- *       whole process, and predicts from how long its first call has waited. Its oldest four calls are never refused,
- *       except that a key's line whose first call has waited half a second keeps only that call and the holder.
+ *       there for 0.7 s, or has found no room, is asked to halve its limit. It sends an attempt that found no room again.
  *   <li><b>A view that stands still</b> for a second makes calls that read and write wait, but for four at a time, and
- *       puts off their requests for turns. They could only lose, and hold off others. After 6.5 s the same rule refuses
- *       them.
+ *       puts off their requests for turns. They could only lose, and hold off others.
  *   <li><b>An outage leaves no backlog.</b> Just after a share was unavailable, or the gateways had sent the process
  *       away, it watches its oldest request for a turn there. While that has waited over 0.5 s, it refuses any other
  *       call that has waited 120 ms for the share's keys. It stops watching when 2 s of calls have brought no refusal,

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.runtime.WaitForecast;
+import dev.hawser.kernel.runtime.RecentRate;
 import org.junit.jupiter.api.Test;
 
 /** A process has 2,000 calls in progress, and the cluster commits 20,000 of them a second. */
@@ -13,8 +13,8 @@ class ContentionLimitTest {
     private static final int PER_SECOND = 20_000;
 
     private long nowMicros = Micros.ofSeconds(1);
-    private final WaitForecast forecast = new WaitForecast(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros, 0);
-    private final ContentionLimit contention = new ContentionLimit(ClientTuning.DEFAULT, forecast);
+    private final RecentRate rate = new RecentRate(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros);
+    private final ContentionLimit contention = new ContentionLimit(ClientTuning.DEFAULT, rate);
 
     @Test
     void itEmptiesAQueueThatMakesLosers() {
@@ -49,8 +49,8 @@ class ContentionLimitTest {
     private void run(int calls, int commitsPerLoss, int quickestMillis) {
         for (int commit = 0; commit < 5 * PER_SECOND; commit++) {
             nowMicros += Micros.ofSeconds(1) / PER_SECOND;
-            forecast.onServed();
-            forecast.advance(nowMicros, calls);
+            rate.onServed();
+            rate.advance(nowMicros);
             if (commit % commitsPerLoss == 0) {
                 contention.onLoss();
             }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.client.ClientTuning;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.kernel.runtime.WaitForecast;
+import dev.hawser.kernel.runtime.RecentRate;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 /** A process that used to commit 500 a second in 10 ms is slowed by something that holding back does not cure. */
 class LimiterTest {
     private long nowMicros = Micros.ofSeconds(1);
-    private final WaitForecast forecast = new WaitForecast(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros, 0);
-    private final Limiter limiter = new Limiter(ClientTuning.DEFAULT, forecast);
+    private final RecentRate rate = new RecentRate(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros);
+    private final Limiter limiter = new Limiter(ClientTuning.DEFAULT, rate);
     private int awaitingTurns;
 
     @BeforeEach
@@ -60,8 +60,8 @@ class LimiterTest {
     void rerunsThatOvertakeABacklogDoNotHideIt() {
         for (int call = 0; call < 750; call++) {
             nowMicros += Micros.ofMillis(2);
-            forecast.advance(nowMicros, 0);
-            forecast.onServed();
+            rate.advance(nowMicros);
+            rate.onServed();
             if (call % 3 == 0) {
                 limiter.onBack(nowMicros - Micros.ofSeconds(1), nowMicros, 0);
             } else {
@@ -76,8 +76,8 @@ class LimiterTest {
     private void comeBack(int perSecond, int seconds, IntUnaryOperator tookMillis) {
         for (int attempt = 0; attempt < perSecond * seconds; attempt++) {
             nowMicros += Micros.ofSeconds(1) / perSecond;
-            forecast.advance(nowMicros, 0);
-            forecast.onServed();
+            rate.advance(nowMicros);
+            rate.onServed();
             limiter.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, awaitingTurns);
         }
     }

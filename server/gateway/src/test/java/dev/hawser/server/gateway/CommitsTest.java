@@ -372,6 +372,7 @@ class CommitsTest {
         assertThat(process.take(Refused.class))
                 .hasSize(2_500)
                 .allMatch(refused -> refused.problem().code() == Code.OVERLOADED);
+        assertThat(process.take(ToProcess.HoldBack.class)).hasSize(1);
 
         scene.submit(scene.process(yard), yard);
         assertThat(scene.first.take(Validate.class)).hasSize(1);
@@ -401,7 +402,7 @@ class CommitsTest {
     }
 
     @Test
-    void anOverloadedGroupIsKeptBusyAndItsQueueShort() {
+    void anOverloadedGroupIsKeptBusyAndItsQueueWithinItsBudget() {
         Set<TxId> seen = new HashSet<>();
         Deque<Attempt> queue = new ArrayDeque<>();
         int repeats = 0;
@@ -419,7 +420,7 @@ class CommitsTest {
             scene.first.take(ToGroup.class);
             scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
             unanswered += 1 - process.take(Refused.class).size();
-            assertThat(millis < 3_000 || unanswered < 600).isTrue();
+            assertThat(unanswered).isLessThanOrEqualTo(1_500);
             scene.runMillis(1);
         }
         assertThat(repeats).isZero();

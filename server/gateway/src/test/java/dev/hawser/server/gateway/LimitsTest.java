@@ -501,8 +501,23 @@ class LimitsTest {
         group.takeAnAttemptEachMilli(2_000, 4_000);
         assertThat(process.take(Refused.class)).isEmpty();
 
-        group.takeAnAttemptEachMilli(7_000, 250);
+        group.takeAnAttemptEachMilli(15_000, 250);
         assertThat(process.take(Refused.class)).isNotEmpty();
+    }
+
+    @Test
+    void aQueueThatWouldOutlastADeadlineTakesNoMoreUntilItIsShorter() {
+        var group = new QueueingGroup();
+        group.takeAnAttemptEachMilli(6_000, 250);
+        assertThat(process.take(Refused.class)).isEmpty();
+
+        group.takeAnAttemptEachMilli(2_000, 250);
+        assertThat(process.take(Refused.class)).isNotEmpty();
+
+        group.takeAnAttemptEachMilli(1_000, 2_000);
+        process.take(Refused.class);
+        group.takeAnAttemptEachMilli(3_000, 2_000);
+        assertThat(process.take(Refused.class)).isEmpty();
     }
 
     /** The first group, voting on attempts in the order of their arrival. */

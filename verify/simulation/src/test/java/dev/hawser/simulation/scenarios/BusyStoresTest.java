@@ -1,5 +1,6 @@
 package dev.hawser.simulation.scenarios;
 
+import dev.hawser.simulation.cluster.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
@@ -11,8 +12,8 @@ import org.junit.jupiter.api.Test;
 
 /** Twenty processes together start 800 calls a second on many keys, whatever happens. All stores are equally short of processor time. */
 class BusyStoresTest {
-    private final Scenario story = new Scenario(3, 3, 1);
-    private final Writers crowd = new Writers(story, 20);
+    private Scenario story = new Scenario(3, 3, 1);
+    private Writers crowd = new Writers(story, 20);
     private final Dice dice = new Dice(1);
     private final List<Outcome<?>> outcomes = new ArrayList<>();
 
@@ -25,6 +26,26 @@ class BusyStoresTest {
         story.passMillis(12_000);
 
         assertThat(outcomes).hasSizeGreaterThan(10_000).allMatch(Outcome.Committed.class::isInstance);
+    }
+
+    @Test
+    void norIfItsSuccessorIsSlowForSecondsAndTheLanesRunOutOfRoom() {
+        Shape plain = Shape.plain(3, 3, 1);
+        story = new Scenario(Shapes.withGateway(plain, plain.gateway().withLimits(100, 100, 100)));
+        crowd = new Writers(story, 20);
+        offerWithLag(0);
+        story.passMillis(5_000);
+
+        story.leaderOf("share0").process().pause(Micros.ofSeconds(60));
+        story.cluster.stores().forEach(store -> store.process().starve(40_000));
+        story.passMillis(4_000);
+        story.cluster.stores().forEach(store -> store.process().stopStarving());
+        story.passMillis(2_000);
+        int before = outcomes.size();
+        story.passMillis(1_000);
+
+        assertThat(outcomes).allMatch(Outcome.Committed.class::isInstance);
+        assertThat(outcomes.size() - before).as("the backlog is gone").isBetween(750, 850);
     }
 
     @Test
@@ -52,7 +73,9 @@ class BusyStoresTest {
     }
 
     private void offerWithLag(int lagMicros) {
-        story.cluster.stores().forEach(store -> store.process().starve(lagMicros));
+        if (lagMicros > 0) {
+            story.cluster.stores().forEach(store -> store.process().starve(lagMicros));
+        }
         crowd.all.forEach(writer -> writer.client.loop().every(Micros.ofMillis(25), () -> {
             String key = "key" + dice.between(1, 5_000);
             var unused = writer.client

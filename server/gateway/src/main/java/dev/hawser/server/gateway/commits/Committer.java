@@ -21,7 +21,7 @@ public final class Committer {
     private final Caller caller;
     private final Budget.Account account;
 
-    private long mayAskAtMicros = Long.MIN_VALUE;
+    private long askedAtMicros = Long.MIN_VALUE;
 
     Committer(Caller caller, Budget.Account account, LargeAttempts large) {
         this.large = large;
@@ -31,8 +31,8 @@ public final class Committer {
 
     /** Asks the process to send less, unless it was asked within the pause. */
     void askToHoldBack(long nowMicros, long pauseMicros) {
-        if (nowMicros >= mayAskAtMicros) {
-            mayAskAtMicros = nowMicros + pauseMicros;
+        if (nowMicros - pauseMicros >= askedAtMicros) {
+            askedAtMicros = nowMicros;
             caller.send(new ToProcess.HoldBack());
         }
     }

@@ -1,7 +1,8 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.WaitForecast;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.runtime.RecentRate;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,17 +14,14 @@ import java.util.Map;
  * <p>The group is sent only a <i>window</i> of them, which is enough to keep it busy. The rest are held back here, where they cost its leader
  * nothing, and do not stand in the way of the questions by which gateways stay in touch with it.
  *
- * <p>Clients hold back long before this. It is for those that don't, and for crowds of which each sends little.
+ * <p>Processes are asked to send less long before that rule refuses anything. It is for those that don't, and for crowds of which each sends little.
  */
 final class GroupLoad {
-    /** The deadline that the rule is given. An attempt comes without its own, and it waits here with a snapshot that goes stale. */
-    private static final int LONGEST_WAIT_TICKS = 30;
+    /** The deadline that the rule is given, which is the libraries' default. An attempt comes without its own. */
+    private static final int DEADLINE_TICKS = 100;
 
     /** A new leader, whose code is not yet optimised, is up to speed sooner. */
     private static final int SLOW_SPELL_TICKS = 65;
-
-    /** Nothing is refused while the group gets through all that waits in so long. */
-    private static final int BUSY_TICKS = 5;
 
     /** It is sent what it gets through in so long, which keeps it busy even from another continent. */
     private static final int WINDOW_TICKS = 3;
@@ -35,6 +33,7 @@ final class GroupLoad {
     private static final int VOTES_OF_MARGIN = 3;
 
     private final Silence silence;
+    private final RecentRate rate;
     private final WaitForecast forecast;
     private final Map<InFlight, Runnable> heldBack = new LinkedHashMap<>();
 
@@ -47,7 +46,8 @@ final class GroupLoad {
 
     GroupLoad(long nowMicros, Silence silence) {
         this.silence = silence;
-        forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros, 0);
+        forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);
+        rate = new RecentRate(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);
     }
 
     int awaited() {
@@ -60,6 +60,7 @@ final class GroupLoad {
 
     void voted(long askedAtMicros, long nowMicros) {
         awaited--;
+        rate.onServed();
         forecast.onServed();
         newestAnsweredMicros = Math.max(newestAnsweredMicros, askedAtMicros);
         usualMicros += (nowMicros - askedAtMicros - usualMicros) / 8;
@@ -69,14 +70,9 @@ final class GroupLoad {
         awaited--;
     }
 
-    void refused() {
-        forecast.onRefused(1);
-    }
-
-    boolean isFull() {
-        return inHand() >= servedIn(BUSY_TICKS)
-                && forecast.predictedWaitMicros(inHand(), (double) LEAST_AWAITED / silence.microsOf(BUSY_TICKS))
-                        > silence.microsOf(LONGEST_WAIT_TICKS);
+    boolean isFull(long nowMicros) {
+        return !heldBack.isEmpty()
+                && forecast.shortestDeadlineMicros(awaited + heldBack.size(), nowMicros) > silence.microsOf(DEADLINE_TICKS);
     }
 
     /** Tells whether an attempt that took so long has waited in a backlog, and not just for a slow link or an election. */
@@ -85,7 +81,7 @@ final class GroupLoad {
     }
 
     boolean hasRoom() {
-        return letThrough < servedIn(WINDOW_TICKS);
+        return letThrough < Math.max(LEAST_AWAITED, rate.servedIn(silence.microsOf(WINDOW_TICKS)));
     }
 
     void onLetThrough() {
@@ -120,14 +116,6 @@ final class GroupLoad {
         }
     }
 
-    private int servedIn(int ticks) {
-        return Math.max(LEAST_AWAITED, forecast.servedIn(silence.microsOf(ticks)));
-    }
-
-    private int inHand() {
-        return awaited + heldBack.size();
-    }
-
     /** Tells whether the group has voted on anything that it was first asked after the time. */
     boolean hasAnsweredSince(long micros) {
         return newestAnsweredMicros > micros;
@@ -139,6 +127,7 @@ final class GroupLoad {
     }
 
     void tick(long nowMicros) {
-        forecast.advance(nowMicros, inHand());
+        rate.advance(nowMicros);
+        forecast.advance(nowMicros, heldBack.isEmpty());
     }
 }
