@@ -41,9 +41,7 @@ export class Lines {
   /** Those who await turns in each share, each with when it asked. */
   readonly #awaitingTurns = new Map<number, Line<number>>();
 
-  constructor(
-    private readonly outages: RecentOutages,
-  ) {}
+  constructor(private readonly outages: RecentOutages) {}
 
   join(share: number, key: string, firstLossMs: number, onFirst: () => void): Ticket {
     const name = `${share}:${key}`;
@@ -52,9 +50,7 @@ export class Lines {
     const ticket = {
       isFirst: !this.#byKey.has(name),
       retryAfterMsIfRefused: (call: Waiting): number | undefined =>
-        ticket.isFirst
-          ? undefined
-          : this.#retryAfterMsIfRefused(share, waiting, member, call),
+        ticket.isFirst ? undefined : this.#retryAfterMsIfRefused(share, waiting, member, call),
       leave: () => {
         waiting.delete(member);
         if (!ticket.isFirst) return;
@@ -81,8 +77,7 @@ export class Lines {
     const waiting = this.#awaitingTurns.get(share) ?? new Line<number>();
     this.#awaitingTurns.set(share, waiting.set(member, performance.now()));
     return {
-      retryAfterMsIfRefused: (call) =>
-        this.#retryAfterMsIfRefused(share, waiting, member, call),
+      retryAfterMsIfRefused: (call) => this.#retryAfterMsIfRefused(share, waiting, member, call),
       onServed: () => waiting.forecast?.onServed(),
       end: () => {
         waiting.delete(member);

@@ -45,7 +45,8 @@ export class RecentRate {
     for (const latest of this.#servedInPeriods.keys()) {
       let [calls, end] = [0, latest];
       while (end < this.#servedInPeriods.length && calls < ENOUGH_CALLS) calls += this.#servedInPeriods[end++]!;
-      if (latest === 0 || calls >= ENOUGH_CALLS) this.#mostInAPeriod = Math.max(this.#mostInAPeriod, calls / (end - latest));
+      if (latest === 0 || calls >= ENOUGH_CALLS)
+        this.#mostInAPeriod = Math.max(this.#mostInAPeriod, calls / (end - latest));
     }
   }
 }

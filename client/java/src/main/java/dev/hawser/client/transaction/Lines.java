@@ -1,8 +1,8 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.runtime.WaitForecast;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -135,8 +135,12 @@ final class Lines {
             leave();
             arrival = arrival == 0 ? ++lastArrival : arrival;
             awaitedShare = share;
-            byShare.computeIfAbsent(share, unused -> new Line(share, new TreeSet<>(Comparator.comparingLong(member -> member.arrival))))
-                    .waiting.add(this);
+            byShare.computeIfAbsent(
+                            share,
+                            unused ->
+                                    new Line(share, new TreeSet<>(Comparator.comparingLong(member -> member.arrival))))
+                    .waiting
+                    .add(this);
         }
 
         /** Holds what the attempt writes. A blind write need not go alone, so it lets those behind it go too. */
@@ -158,7 +162,8 @@ final class Lines {
                 turnWaitBeganMicros = nowMicros;
                 awaitingTurns
                         .computeIfAbsent(turnShare, share -> new Line(share, new LinkedHashSet<>()))
-                        .waiting.add(this);
+                        .waiting
+                        .add(this);
             }
         }
 
@@ -218,7 +223,8 @@ final class Lines {
             } else if (isBacklog(line.share, nowMicros)) {
                 return tuning.slowQueueMicros();
             }
-            line.forecast = line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
+            line.forecast =
+                    line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
             return admission.retryAfterMicrosIfRefusedBy(line.forecast, call.timing, nowMicros);
         }
 
@@ -234,7 +240,8 @@ final class Lines {
         /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */
         private boolean isBacklog(ShareHandle share, long nowMicros) {
             Line atLeader = awaitingTurns.get(share);
-            Member oldest = atLeader == null ? this : atLeader.waiting.iterator().next();
+            Member oldest =
+                    atLeader == null ? this : atLeader.waiting.iterator().next();
             return !equals(oldest)
                     && outages.refuses(
                             share.id(),

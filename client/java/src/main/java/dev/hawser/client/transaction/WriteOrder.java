@@ -1,8 +1,8 @@
 package dev.hawser.client.transaction;
 
-import dev.hawser.kernel.runtime.WaitForecast;
 import dev.hawser.client.ClientTuning;
 import dev.hawser.client.transaction.WriteMarks.Mode;
+import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -250,7 +250,8 @@ final class WriteOrder {
             if (line == null || line.isInWave(place) || line.places.get(place) != Mode.ALONE) {
                 continue;
             }
-            line.forecast = line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
+            line.forecast =
+                    line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
             return admission.retryAfterMicrosIfRefusedBy(line.forecast, timing, nowMicros);
         }
         return 0;

@@ -1,10 +1,10 @@
 package dev.hawser.simulation.scenarios;
 
-import dev.hawser.simulation.cluster.Shape;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.List;

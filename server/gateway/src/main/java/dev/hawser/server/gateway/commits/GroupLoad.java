@@ -1,8 +1,8 @@
 package dev.hawser.server.gateway.commits;
 
-import dev.hawser.kernel.runtime.WaitForecast;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.RecentRate;
+import dev.hawser.kernel.runtime.Silence;
+import dev.hawser.kernel.runtime.WaitForecast;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -72,7 +72,8 @@ final class GroupLoad {
 
     boolean isFull(long nowMicros) {
         return !heldBack.isEmpty()
-                && forecast.shortestDeadlineMicros(awaited + heldBack.size(), nowMicros) > silence.microsOf(DEADLINE_TICKS);
+                && forecast.shortestDeadlineMicros(awaited + heldBack.size(), nowMicros)
+                        > silence.microsOf(DEADLINE_TICKS);
     }
 
     /** Tells whether an attempt that took so long has waited in a backlog, and not just for a slow link or an election. */
