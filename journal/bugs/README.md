@@ -482,9 +482,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call that waited for a dead group was aborted as a conflict](a-dead-group-is-reported-as-a-conflict.md) | a tester | broken promise | fixed |
 | [A dead holder's lease does not end while its leader keeps changing](a-dead-holders-lease-outlives-changing-leaders.md) | K24 | broken promise | fixed |
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
+| [A process with a deep queue ran its bodies, and committed almost none](a-deep-queue-commits-nothing.md) | none | broken promise | fixed |
 | [A blind write that the leader denied could starve](a-denied-blind-write-starves.md) | 61 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
-| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | not reproduced |
+| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | fixed |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A forgotten tab cannot show a presence that nests a record](a-forgotten-tab-loses-its-presence.md) | none | broken promise | fixed |
@@ -636,7 +637,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [`recover install` refuses a disk that has room](recover-install-refuses-a-disk-that-has-room.md) | recover-install-refuses-a-disk-that-has-room | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
-| [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34, later K29 | broken promise | partly fixed |
+| [Refusals go on after an outage or an overload has ended](refusals-outlast-their-cause.md) | K34, later K29 | broken promise | fixed |
 | [A process that wakes is refused on old news, in TypeScript](refused-on-old-news-in-typescript.md) | K21 | broken promise | fixed |
 | [The release calls itself 0.2.0, and the table of formats is wrong](release-has-the-old-number.md) | S11 | broken promise | fixed |
 | [Repeats swamp a narrow path that goes through a third server](repeats-swamp-a-relayed-path.md) | none | broken promise | fixed |
