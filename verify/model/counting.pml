@@ -176,10 +176,16 @@ active [4] proctype Replica() {
     fi;
 end:
     do
-    :: atomic { /* Stand in the next term of all, and win it or not. Each vote waits for its voter's disk. */
+    :: atomic { /* Stand in a later term, and win it or not. Each vote waits for its voter's disk. */
         _pid < RUNS && !me.rejoining && HAS(MY_VOTERS, SERVER(_pid)) ->
+#ifdef IN_TURN
+        /* A bound: servers 2 and 0 take turns, each with the vote of server 1. */
+        other = ONLY(_pid) | ONLY(1);
+        e = (runs[1].term < TERMS && _pid == runs[1].term % 2 * 2 -> runs[1].term + 1 : 0);
+#else
         select (other : 1 .. ONLY(RUNS) - 1);
         select (e : 2 .. TERMS);
+#endif
         d_step {
             if
             :: e > me.term && HAS(other, _pid) ->

@@ -121,6 +121,7 @@ class CountingFollowersTest {
     @Test
     void aReplacedRunThatDoesNotKnowItCommitsNothing() {
         cluster.node(3).loop().pauseFor(Micros.ofSeconds(2));
+        List<Packet> packets = cluster.network().watch();
         Node twin = cluster.startStandIn(3, new MemoryDisk());
         cluster.awaitCaughtUp(3);
         cluster.runMillis(2_500);
@@ -128,6 +129,9 @@ class CountingFollowersTest {
         cluster.network().leadToTwin(Set.of(1));
         cluster.network().drop(packet -> packet.touches(1) && packet.touches(2));
         cluster.network().drop(packet -> packet.message() instanceof Message.Replaced);
+        List.copyOf(packets).stream()
+                .filter(packet -> packet.to() == 3 && packet.message() instanceof Message.Append)
+                .forEach(cluster.network()::deliver);
 
         assertThat(commitsAfterAProposalOf(1)).isZero();
         assertThat(twin.replica().last().index())

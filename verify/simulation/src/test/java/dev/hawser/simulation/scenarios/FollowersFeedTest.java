@@ -202,8 +202,8 @@ class FollowersFeedTest {
                 .isNotEmpty()
                 .allSatisfy(gateway -> assertThat(of(ToGroup.Follow.class))
                         .filteredOn(follow -> follow.from() == gateway && ((ToGroup.Follow) follow.message()).rewind())
-                        .as("a change to the leader, and one to the other follower")
-                        .hasSizeBetween(1, 2));
+                        .as("one change, to the other follower")
+                        .hasSize(1));
         assertThat(of(ToGroup.AskCopy.class)).isEmpty();
     }
 
@@ -215,10 +215,7 @@ class FollowersFeedTest {
         story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
         story.passMillis(200);
 
-        long applied = feeds().filter(feed -> feed.from() == leader)
-                .mapToLong(FollowersFeedTest::indexOf)
-                .max()
-                .orElseThrow();
+        long applied = lastIndexFedBy(leader);
         assertThat(feeds().filter(feed -> feed.from() != leader))
                 .isNotEmpty()
                 .allMatch(feed -> indexOf(feed) <= applied);
@@ -253,6 +250,50 @@ class FollowersFeedTest {
 
         assertThat(story.leaderOf("share0").id()).isNotEqualTo(leader);
         assertThat(of(ToGroup.AskCopy.class)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 60", "false, 700"})
+    void aNewLeaderFeedsNoOtherServersHub(boolean isPlanned, long longestWaitMillis) {
+        crowd();
+        stopWriterOn(story.cluster.server(leader));
+        if (isPlanned) {
+            story.cluster.server(leader).stop();
+        } else {
+            story.cluster.server(leader).cutPower();
+        }
+        story.passMillis(1_200);
+
+        int successor = story.leaderOf("share0").id();
+        assertThat(successor).isNotEqualTo(leader);
+        assertThat(feeds().filter(feed -> feed.from() == successor && feed.to().server() != successor && feed.to().server() != leader))
+                .as("what it feeds of its own era")
+                .noneMatch(feed -> eraOf(feed) != eraOf(feeds().findFirst().orElseThrow()));
+        assertThat(writers).allMatch(writer -> writer.longestWaitMillis() < longestWaitMillis);
+    }
+
+    @Test
+    void gatewaysGetTheirVotesThoughTheLeaderHearsNoAcknowledgement() {
+        crowd();
+        story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
+        story.passMillis(10);
+
+        assertThat(lastIndexFedBy(follower.id())).isGreaterThan(lastIndexFedBy(leader));
+        assertThat(votesSentAhead()).isNotEmpty().isSubsetOf(messagesOf(ToLane.Voted.class));
+    }
+
+    @Test
+    void votesThatWentAheadOfALostBatchAreNeverPassedOn() {
+        crowd();
+        story.cluster.meshes().tap((from, to, parcel) -> from != leader || to.kind() != Mailbox.Kind.RAFT);
+        sent.clear();
+        story.passMillis(1_500);
+
+        List<Message> lost = votesSentAhead();
+        assertThat(story.leaderOf("share0").id()).isNotEqualTo(leader);
+        assertThat(lost).isNotEmpty();
+        assertThat(messagesOf(ToLane.Voted.class)).isNotEmpty().doesNotContainAnyElementsOf(lost);
+        finish();
     }
 
     @Test
@@ -391,6 +432,37 @@ class FollowersFeedTest {
 
     private Stream<Sending> feeds() {
         return sent.stream().filter(sending -> sending.message() instanceof ToHub.Feed feed && feed.group() == 1);
+    }
+
+    private long lastIndexFedBy(int server) {
+        return feeds().filter(feed -> feed.from() == server)
+                .mapToLong(FollowersFeedTest::indexOf)
+                .max()
+                .orElseThrow();
+    }
+
+    /** Returns the votes that the first leader has sent ahead. */
+    private List<Message> votesSentAhead() {
+        return of(ToGroup.PassAhead.class)
+                .filter(sending -> sending.from() == leader)
+                .flatMap(sending -> {
+                    var ahead = (ToGroup.PassAhead) sending.message();
+                    byte[] parcel = new ByteWriter()
+                            .writeLong(0)
+                            .writeRaw(ahead.votes().array(), ahead.votes().offset(), ahead.votes().length())
+                            .toArray();
+                    return Wiretap.unpack(new Mailbox(ahead.gateway(), Mailbox.Kind.LANE, 0), parcel).stream();
+                })
+                .filter(ToLane.Voted.class::isInstance)
+                .toList();
+    }
+
+    private List<Message> messagesOf(Class<? extends Message> kind) {
+        return of(kind).map(Sending::message).toList();
+    }
+
+    private static long eraOf(Sending feed) {
+        return ((ToHub.Feed) feed.message()).era();
     }
 
     private static boolean isWord(Mailbox to, byte[] parcel) {

@@ -10,11 +10,11 @@ import java.util.Map;
 
 /**
  * Chooses the replica that feeds the hub. That is a follower while the leader says that it is crowded, and otherwise the leader, since a
- * follower hears of a commit only with the next batch. All replicas have the same steps, so a change is a rewind and copies nothing.
+ * follower hears of a commit early only at the cost of more packets. All replicas have the same steps, so a change is a rewind and copies nothing.
  *
  * <p>A follower is judged only against the leader: it is left if the feed does not soon reach the time with which the leader has answered a
  * poll. A feed that is silent, or falls behind the clock, merely makes the hub ask early. Otherwise a pause of the leader, or a slow disk,
- * would send all hubs to it at once. A follower that is often a little late is left too, but only for another follower.
+ * would send all hubs to it at once. It goes to another follower if there is one that it has not just left. One that is often a little late is left too, but never for the leader.
  */
 final class FeedSource {
     static final int LEADER = 0;
@@ -27,6 +27,9 @@ final class FeedSource {
 
     private static final int LONGEST_SHUN_TICKS = 160;
     private static final int DISTRUST_TICKS = 100;
+
+    /** For so long a new leader counts as crowded without saying so. It may be slow at first. */
+    private static final int INHERITED_TICKS = 10;
 
     /** A follower counts as slow from about one late poll in twenty, among the last fifty. */
     private static final double SLOW_LATE_POLLS = 2.5;
@@ -115,10 +118,32 @@ final class FeedSource {
 
     void tick() {
         askedAtMicros = loop.nowMicros();
-        changeTo(progress.prefersFollower(loop.nowMicros()) ? best() : LEADER);
+        changeTo(wanted());
+        tellLeader();
+    }
+
+    private int wanted() {
+        return progress.prefersFollower(loop.nowMicros()) ? best() : LEADER;
+    }
+
+    private void tellLeader() {
         if (source != LEADER) {
             replicas.sendToLeader(new ToGroup.FedBy(source, progress.fed().index()));
         }
+    }
+
+    /**
+     * Turns to a follower at once if the last leader was crowded. Its successor has the same load and a backlog, and would not get through
+     * those if it had to feed all hubs until it had counted them. The caller rewinds the feed.
+     */
+    void leaderChanged() {
+        if (progress.isCrowded(answeredAtMicros)) {
+            progress.stayCrowdedUntil(loop.nowMicros() + INHERITED_TICKS * tickMicros);
+        }
+        askedAtMicros = loop.nowMicros();
+        release(wanted());
+        watchAnyFollower();
+        tellLeader();
     }
 
     /** Lets go of any follower. The caller asks the leader for the feed, if it still wants that. */
@@ -147,17 +172,22 @@ final class FeedSource {
         boolean isRelapse = last != null && loop.nowMicros() < last.untilMicros() + last.ticks() * tickMicros;
         int ticks = last != null && isRelapse ? Math.min(2 * last.ticks(), LONGEST_SHUN_TICKS) : FIRST_SHUN_TICKS;
         shuns.put(source, new Shun(ticks, loop.nowMicros() + ticks * tickMicros));
-        changeTo(LEADER);
+        changeTo(wanted());
+        tellLeader();
     }
 
     private void changeTo(int next) {
         if (next != source) {
             release(next);
             rewind.run();
-            if (next != LEADER) {
-                fedAtMicros = loop.nowMicros();
-                watchForSilence();
-            }
+            watchAnyFollower();
+        }
+    }
+
+    private void watchAnyFollower() {
+        if (source != LEADER) {
+            fedAtMicros = loop.nowMicros();
+            watchForSilence();
         }
     }
 
@@ -165,7 +195,7 @@ final class FeedSource {
         watch.cancel();
         trial.cancel();
         trial = Timer.NONE;
-        if (source != LEADER) {
+        if (source != LEADER && source != next) {
             replicas.sendToFollower(
                     source, new ToGroup.FedBy(next, progress.fed().index()));
         }

@@ -448,7 +448,11 @@ final class FollowedGroup {
     }
 
     void leaderChanged() {
-        source.reset();
+        if (cursor.isStarted()) {
+            source.leaderChanged();
+        } else {
+            source.reset();
+        }
         if (isInUse()) {
             cursor.sourceChanged();
             copier.leaderChanged();

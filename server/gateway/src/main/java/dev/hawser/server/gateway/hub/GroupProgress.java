@@ -185,6 +185,10 @@ public final class GroupProgress {
         return isPaced && isCrowded(nowMicros);
     }
 
+    void stayCrowdedUntil(long micros) {
+        crowdedUntilMicros = micros;
+    }
+
     void setCrowdedUntil(long micros, boolean paced) {
         isPaced = paced;
         crowdedUntilMicros = micros;

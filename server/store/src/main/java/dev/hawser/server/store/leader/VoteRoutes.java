@@ -168,6 +168,7 @@ final class VoteRoutes {
         }
         if (source != context.courier().self()) {
             byGateway.computeIfAbsent(gateway, unused -> new Route(source)).heardAtMicros = context.nowMicros();
+            announceSoonest();
         }
     }
 
@@ -181,8 +182,12 @@ final class VoteRoutes {
         if (byGateway.isEmpty() && sentAheadAtMicros < sinceMicros) {
             announce(Notices.LATER);
         } else {
-            announce(mayGoAhead() ? Notices.AHEAD : Notices.AT_ONCE);
+            announceSoonest();
         }
+    }
+
+    private void announceSoonest() {
+        announce(mayGoAhead() ? Notices.AHEAD : Notices.AT_ONCE);
     }
 
     private void announce(Notices wanted) {
