@@ -266,7 +266,9 @@ class FollowersFeedTest {
 
         int successor = story.leaderOf("share0").id();
         assertThat(successor).isNotEqualTo(leader);
-        assertThat(feeds().filter(feed -> feed.from() == successor && feed.to().server() != successor && feed.to().server() != leader))
+        assertThat(feeds().filter(feed -> feed.from() == successor
+                        && feed.to().server() != successor
+                        && feed.to().server() != leader))
                 .as("what it feeds of its own era")
                 .noneMatch(feed -> eraOf(feed) != eraOf(feeds().findFirst().orElseThrow()));
         assertThat(writers).allMatch(writer -> writer.longestWaitMillis() < longestWaitMillis);
@@ -449,7 +451,10 @@ class FollowersFeedTest {
                     var ahead = (ToGroup.PassAhead) sending.message();
                     byte[] parcel = new ByteWriter()
                             .writeLong(0)
-                            .writeRaw(ahead.votes().array(), ahead.votes().offset(), ahead.votes().length())
+                            .writeRaw(
+                                    ahead.votes().array(),
+                                    ahead.votes().offset(),
+                                    ahead.votes().length())
                             .toArray();
                     return Wiretap.unpack(new Mailbox(ahead.gateway(), Mailbox.Kind.LANE, 0), parcel).stream();
                 })
