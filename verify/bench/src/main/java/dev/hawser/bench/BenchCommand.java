@@ -51,6 +51,7 @@ public final class BenchCommand implements Callable<Integer> {
     private static final int HOT_WRITERS = 400;
     private static final int MOVES_IN_FLIGHT = 1_024;
     private static final int MAX_CLIENTS = 100;
+    private static final int MAX_PORTS = 32;
     private static final double MIN_SCALE = 0.001;
     private static final double MAX_SCALE = 10;
 
@@ -59,6 +60,9 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(names = "--scale", paramLabel = "F", description = "The size of peak or moves. 0.25 suits one big machine.")
     private double scale = 1;
+
+    @Option(names = "--ports", paramLabel = "N", description = "Whole ports of peak, side by side, each kept in one group.")
+    private int ports = 1;
 
     @Option(
             names = "--writers",
@@ -225,6 +229,8 @@ public final class BenchCommand implements Callable<Integer> {
         require(clients == null || kind == Plan.Kind.MOVES, "--clients is for moves. Give other workloads --writers");
         require(chosenClients >= 1 && chosenClients <= MAX_CLIENTS, "--clients must be from 1 to " + MAX_CLIENTS);
         require(clients == null || jvms == 0, "--clients gives each process a JVM of its own, so leave out --jvms");
+        require(ports >= 1 && ports <= MAX_PORTS, "--ports must be from 1 to " + MAX_PORTS);
+        require(ports == 1 || kind == Plan.Kind.PEAK, "--ports is for peak");
         require(!computed || kind == Plan.Kind.STORM, "--computed is for storm");
         require(remote.hasValidPart(), "--part must be I/N, with I from 0 to N - 1");
         require(run.matches("[\\w.-]{1,40}"), "--run takes up to 40 letters, digits, dots and hyphens");
@@ -253,7 +259,7 @@ public final class BenchCommand implements Callable<Integer> {
                         fault,
                         remote.parts())
                 .withClients(chosenClients)
-                .withComputed(computed);
+                .withComputed(computed).withPorts(ports);
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");

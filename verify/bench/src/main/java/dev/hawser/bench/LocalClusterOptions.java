@@ -34,7 +34,7 @@ final class LocalClusterOptions {
     @Option(
             names = "--groups",
             paramLabel = "N",
-            description = "Data groups. Default: 1, and 6 for a fault that needs several.")
+            description = "Data groups. Default: one for each port, and 6 for a fault that needs several.")
     private @Nullable Integer groups;
 
     @Option(names = "--placement", paramLabel = "neighbours|spread", description = "As for 'hawser init'.")
@@ -71,6 +71,9 @@ final class LocalClusterOptions {
                 || plan.fault() == Plan.Fault.SLOW_SERVER
                 || plan.fault() == Plan.Fault.MOVE_HOT_SHARE) {
             groups = Objects.requireNonNullElse(groups, 6);
+        }
+        if (plan.ports() > 1) {
+            groups = Objects.requireNonNullElse(groups, plan.ports());
         }
         if (grows) {
             lateStores = servers / 2;

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterSeconds how long the load goes on after the measured time, for faults that are caused from outside
  * @param clients how many processes {@code moves} has
  * @param computed whether the leader computes the changes of {@code storm}
+ * @param ports how many whole ports {@code peak} has
  */
 public record Plan(
         String run,
@@ -37,8 +38,13 @@ public record Plan(
         int parts,
         int afterSeconds,
         int clients,
-        boolean computed) {
+        boolean computed, int ports) {
     private static final int ONE_PAUSED_CONSOLE_IN = 20;
+
+    /** Results that earlier releases saved have no ports. */
+    public Plan {
+        ports = Math.max(1, ports);
+    }
 
     /** Makes the plan of a run whose load ends with the measured time. */
     public Plan(
@@ -51,7 +57,7 @@ public record Plan(
             int durationSeconds,
             @Nullable Fault fault,
             int parts) {
-        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0, 1, false);
+        this(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, 0, 1, false, 1);
     }
 
     /** The reference workloads. */
@@ -106,7 +112,7 @@ public record Plan(
     /** Returns the plan of a run that was ended early. */
     public Plan lasting(int seconds) {
         return new Plan(
-                run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients, computed);
+                run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients, computed, ports);
     }
 
     public Plan followedBy(int seconds) {
@@ -122,7 +128,7 @@ public record Plan(
                 parts,
                 seconds,
                 clients,
-                computed);
+                computed, ports);
     }
 
     public Plan inParts(int count) {
@@ -138,7 +144,7 @@ public record Plan(
                 count,
                 afterSeconds,
                 clients,
-                computed);
+                computed, ports);
     }
 
     public Plan withClients(int count) {
@@ -154,7 +160,7 @@ public record Plan(
                 parts,
                 afterSeconds,
                 count,
-                computed);
+                computed, ports);
     }
 
     public Plan withComputed(boolean isComputed) {
@@ -170,12 +176,16 @@ public record Plan(
                 parts,
                 afterSeconds,
                 clients,
-                isComputed);
+                isComputed, ports);
+    }
+
+    public Plan withPorts(int count) {
+        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, clients, computed, count);
     }
 
     public Workload workload() {
         return switch (kind) {
-            case PEAK -> new Peak(scale, writers);
+            case PEAK -> new Peak(scale, writers, ports);
             case MOVES -> new Moves(scale, clients, writers);
             case STORM -> new Storm(run, writers, computed);
             case SCHEDULE -> new Schedule(run, writers);
@@ -187,8 +197,8 @@ public record Plan(
      * since a hot key can be behind for reasons of its own and would hide how the rest fares.
      */
     public Function<Job, String> traffic() {
-        OptionalInt hotShare = workload().hotShare();
-        return job -> hotShare.isPresent() && job.share() == hotShare.getAsInt() ? job.kind() : "ordinary";
+        Workload workload = workload();
+        return job -> workload.isHot(job.share()) ? job.kind() : "ordinary";
     }
 
     /** Returns the processes that one part runs. They are consecutive, as neighbours watch each other's commits. */

@@ -1,5 +1,6 @@
 package dev.hawser.bench.run;
 
+import dev.hawser.bench.measure.Json;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.Hawser;
@@ -78,6 +79,9 @@ public final class Dataset {
             return;
         }
         if (part == 0) {
+            for (String prefix : workload.colocatedPrefixes()) {
+                hawser.admin("colocate", Json.write(Map.of("name", prefix, "patterns", List.of(prefix + "*"))));
+            }
             // In one call, as the guide to operations advises. They are empty, so opening them all costs nothing.
             hawser.create(names).forEach(Share::close);
             hawser.create(createdMarker()).close();

@@ -42,10 +42,9 @@ final class Seating {
             throw new RunFailedException("Only " + machines.size() + " machines have come. Each of the "
                     + services.size() + " services needs one, and the consoles need more.");
         }
-        int hotShare = workload.hotShare().orElse(-1);
         services.sort(Comparator.<Integer>comparingInt(
                         service -> -workload.sharesOf(service).size())
-                .thenComparing(service -> !workload.sharesOf(service).contains(hotShare)));
+                .thenComparing(service -> workload.sharesOf(service).stream().noneMatch(workload::isHot)));
 
         List<Seat> seats = new ArrayList<>();
         for (int service : services) {

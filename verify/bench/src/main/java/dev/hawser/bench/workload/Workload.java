@@ -25,6 +25,16 @@ public interface Workload {
         return OptionalInt.empty();
     }
 
+    /** Tells whether writers contend for the share. Faults and the handoff go by {@link #hotShare} alone. */
+    default boolean isHot(int share) {
+        return hotShare().equals(OptionalInt.of(share));
+    }
+
+    /** Returns the beginnings of names whose shares an operator would keep in one group each. */
+    default List<String> colocatedPrefixes() {
+        return List.of();
+    }
+
     /** Returns whether a job is of the class that rewrites an open loop's one hot object. */
     default boolean wantsHotObject(Job job) {
         return false;

@@ -48,9 +48,19 @@ record PortWork(Port port, SimulatedProcess process, Window window, int berth) {
 
     Job crossMove(RandomGenerator random) {
         int[] yards = window.pick(random, 2);
-        var move = new Move(port, process, random, yards[0], yards[1]);
+        return crossMove(yards[0], yards[1], random);
+    }
+
+    private Job crossMove(int one, int other, RandomGenerator random) {
+        var move = new Move(port, process, random, one, other);
         long amount = Job.randomAmount(random);
-        return new Job("crossMove", List.of(yards[0], yards[1]), move::addTo, tx -> move.run(tx, amount));
+        return new Job("crossMove", List.of(one, other), move::addTo, tx -> move.run(tx, amount));
+    }
+
+    /** Moves a container between this port's yard and one of some shares of the next port's. */
+    Job crossMoveTo(List<Integer> foreignYards, RandomGenerator random) {
+        int own = window.pick(random, 1)[0];
+        return crossMove(own, foreignYards.get(random.nextInt(foreignYards.size())), random);
     }
 
     Job fiveShares(RandomGenerator random) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Window {
     private static final int SECONDS_PER_SHIFT = 60;
 
+    private final Port port;
     private final SimulatedProcess process;
     private final List<Integer> home;
     private final List<Integer> away;
@@ -23,7 +24,8 @@ final class Window {
     private boolean mustClose;
 
     Window(Port port, Station station, SimulatedProcess process) {
-        this.process = process;
+        this.port = port;
+this.process = process;
         this.home = port.adjacentYards(station.firstYard(), station.yards());
         this.away = port.adjacentYards(station.firstYard() + 1, station.yards());
     }
@@ -35,10 +37,10 @@ final class Window {
         for (int i = 0; i < count; i++) {
             int totalWeight = 0;
             for (int yard : left) {
-                totalWeight += Port.weightOf(yard);
+                totalWeight += port.weightOf(yard);
             }
             int index = -1;
-            for (int draw = random.nextInt(totalWeight); draw >= 0; draw -= Port.weightOf(left.get(index))) {
+            for (int draw = random.nextInt(totalWeight); draw >= 0; draw -= port.weightOf(left.get(index))) {
                 index++;
             }
             picked[i] = left.remove(index);

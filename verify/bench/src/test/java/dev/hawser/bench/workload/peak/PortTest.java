@@ -48,6 +48,28 @@ class PortTest {
     }
 
     @Test
+    void portsSideBySideHaveOnlyATwentiethOfTheirServicesInCommon() {
+        var peak = new Peak(1, 400, 3);
+        List<String> names = peak.shares();
+
+        List<Integer> linking = IntStream.range(0, peak.processes())
+                .filter(process -> peak.sharesOf(process).stream().anyMatch(share -> share / 400 != process / 3_150))
+                .boxed()
+                .toList();
+
+        assertThat(peak.processes()).isEqualTo(3 * 3_150);
+        assertThat(peak.containers()).isEqualTo(6_000_000);
+        assertThat(IntStream.range(0, 1_200).filter(peak::isHot)).containsExactly(360, 760, 1_160);
+        assertThat(names).hasSize(1_200).doesNotHaveDuplicates();
+        assertThat(IntStream.range(0, 1_200))
+                .allMatch(share -> names.get(share).startsWith(peak.colocatedPrefixes().get(share / 400)));
+        assertThat(linking).hasSize(3 * 7).allSatisfy(service -> {
+            assertThat(peak.sharesOf(service)).hasSize(21).isEqualTo(peak.writableSharesOf(service));
+            assertThat(peak.sharesOf(service).subList(17, 21)).allMatch(share -> share / 400 == (service / 3_150 + 1) % 3 && share % 400 < 360);
+        });
+    }
+
+    @Test
     void howeverManyPartsThereAreEachProcessRunsOnce() {
         for (int parts : List.of(1, 7, 200)) {
             var plan = new Plan("test", Plan.Kind.PEAK, 1, 400, 1, 0, 1, null, parts);
