@@ -1,5 +1,6 @@
 package dev.hawser.cli;
 
+import dev.hawser.cli.admin.ColocateCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ConsumersCommand;
@@ -66,6 +67,7 @@ import picocli.CommandLine.ScopeType;
             GrowCommand.class,
             MergeCommand.class,
             MoveCommand.class,
+            ColocateCommand.class,
             ReadOnlyCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,

@@ -5,6 +5,7 @@ import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
@@ -116,6 +117,7 @@ class ContinuousBackupTest {
             following(cluster, () -> {
                 awaitThePresent();
                 hawser.admin("revoke", Json.write(thief));
+                hawser.admin("colocate", Json.write(new Colocation("port", List.of("yard/*"), 0)));
             });
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
@@ -126,6 +128,7 @@ class ContinuousBackupTest {
 
             Hawser hawser = restored.connect();
             assertThat(hawser.list("")).containsExactly("yard/passing");
+            assertThat(hawser.admin("colocations", "{}")).contains("yard/*");
             assertThat(hawser.admin("indexes", "{}"))
                     .isEqualTo(Json.write(new IndexDefinition.Listing(List.of(numbers))));
             assertThat(Json.read(hawser.admin("revocations", "{}"), Revocations.class)

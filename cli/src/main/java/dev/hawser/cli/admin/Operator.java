@@ -1,5 +1,7 @@
 package dev.hawser.cli.admin;
 
+import dev.hawser.server.directory.Colocations;
+import java.util.List;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
@@ -68,6 +70,10 @@ public final class Operator implements AutoCloseable {
 
     ShareListing shares(String prefix) {
         return ShareListing.fetch(prefix, arguments -> hawser.admin("shares", arguments));
+    }
+
+    List<Colocations.Item> colocations() {
+        return Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations();
     }
 
     Revocations revocations() {

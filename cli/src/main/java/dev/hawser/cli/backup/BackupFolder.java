@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.Lineage;
@@ -145,16 +146,16 @@ record BackupFolder(Path path) {
     }
 
     /** What a restore takes as the backup last knew it. That the data goes back makes no token safer, and no consumer new. */
-    record Latest(Revocations revocations, List<ConsumerEntry> consumers) {}
+    record Latest(Revocations revocations, List<ConsumerEntry> consumers, Colocations colocations) {}
 
     Latest latest() throws IOException {
         int base = bases().last();
         Manifest manifest = manifest(base);
-        var latest = new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers()));
+        var latest = new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations()));
         readLogs(base, next -> {
             latest.updateAndGet(before -> new Latest(
                     Objects.requireNonNullElse(next.revocations(), before.revocations),
-                    Objects.requireNonNullElse(next.consumers(), before.consumers)));
+                    Objects.requireNonNullElse(next.consumers(), before.consumers), Objects.requireNonNullElse(next.colocations(), before.colocations)));
             return true;
         });
         return Objects.requireNonNull(latest.get());

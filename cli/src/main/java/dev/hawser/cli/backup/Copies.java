@@ -1,5 +1,8 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.HawserException;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
@@ -80,7 +83,7 @@ public final class Copies {
                 watch.indexes(),
                 revocationsIn(hawser),
                 copy.reached(),
-                consumersIn(hawser),
+                consumersIn(hawser), colocationsIn(hawser),
                 path);
     }
 
@@ -92,7 +95,7 @@ public final class Copies {
             List<IndexDefinition> indexes,
             Revocations revocations,
             HistoryPosition witness,
-            List<ConsumerEntry> consumers,
+            List<ConsumerEntry> consumers, Colocations colocations,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -112,7 +115,7 @@ public final class Copies {
                 indexes,
                 revocations,
                 witness,
-                consumers);
+consumers, colocations);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
@@ -123,6 +126,21 @@ public final class Copies {
 
     static List<ConsumerEntry> consumersIn(Hawser hawser) {
         return Futures.await(((HawserClient) hawser).feeds().listForBackup());
+    }
+
+    /** Returns them without their groups, which mean nothing in another cluster. */
+    static Colocations colocationsIn(Hawser hawser) {
+        try {
+            return new Colocations(Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
+                    .map(item -> new Colocation(item.name(), item.patterns(), 0))
+                    .toList());
+        } catch (HawserException refused) {
+            if (!String.valueOf(refused.getMessage()).contains("knows no such command")) {
+                throw refused;
+            }
+            // A cluster has none while any of its servers is of 0.5.0.
+            return Colocations.NONE;
+        }
     }
 
     static Revocations revocationsIn(Hawser hawser) {

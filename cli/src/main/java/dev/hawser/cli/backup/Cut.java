@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Snapshot;
@@ -53,7 +54,7 @@ public final class Cut {
             List<ShareCopy> copies,
             List<IndexDefinition> indexes,
             Revocations revocations,
-            List<ConsumerEntry> consumers) {
+            List<ConsumerEntry> consumers, Colocations colocations) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -65,7 +66,7 @@ public final class Cut {
                 history,
                 indexes,
                 revocations,
-                consumers);
+consumers, colocations);
     }
 
     /**
@@ -162,7 +163,7 @@ public final class Cut {
                                 || !foundClosed.contains(ListedShare.qualifiedName(copy.name(), copy.generation())))
                         .toList();
                 return new Cut(
-                        history, snapshot.time(), kept, indexes.indexes(), Copies.revocationsIn(hawser), consumers);
+                        history, snapshot.time(), kept, indexes.indexes(), Copies.revocationsIn(hawser), consumers, Copies.colocationsIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

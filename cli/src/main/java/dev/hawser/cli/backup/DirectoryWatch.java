@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Increment;
@@ -15,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the increments what the history lacks: the directory's indexes, revocations and chronicle, and the consumers. */
+/** Adds to the increments what the history lacks: the directory's indexes, revocations, colocations and chronicle, and the consumers. */
 final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
@@ -27,6 +28,8 @@ final class DirectoryWatch {
     private long version;
     private List<IndexDefinition> indexes = List.of();
     private @Nullable Revocations revocations;
+    private Colocations colocations = Colocations.NONE;
+    private @Nullable Colocations loggedColocations;
     private long loggedVersion;
     private @Nullable Revocations loggedRevocations;
     private long chronicledThrough;
@@ -45,6 +48,7 @@ final class DirectoryWatch {
     void beginLog() {
         loggedVersion = 0;
         loggedRevocations = null;
+        loggedColocations = null;
         chronicledThrough = 0;
         asked = null;
         consumers = null;
@@ -55,6 +59,7 @@ final class DirectoryWatch {
         if (reachedVersion != version) {
             indexes = Copies.indexesIn(hawser);
             revocations = Copies.revocationsIn(hawser);
+            colocations = Copies.colocationsIn(hawser);
             version = reachedVersion;
         }
         boolean hasChanged = version != loggedVersion;
@@ -67,13 +72,19 @@ final class DirectoryWatch {
                 hasChanged ? indexes : List.of(),
                 changedRevocations(),
                 isChronicleDue ? nextChronicle() : Chronicle.NONE,
-                changedConsumers());
+changedColocations(), changedConsumers());
     }
 
     private @Nullable Revocations changedRevocations() {
         Revocations before = loggedRevocations;
         loggedRevocations = revocations;
         return Objects.equals(revocations, before) ? null : revocations;
+    }
+
+    private @Nullable Colocations changedColocations() {
+        Colocations before = loggedColocations;
+        loggedColocations = colocations;
+        return colocations.equals(before) ? null : colocations;
     }
 
     /** It waits for nothing, and so goes by the last answer that has come. */

@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param listsIndexes whether the indexes may have changed. If so, it has all that there are from here on
  * @param revocations all that there are from here on, or null if they have not changed
  * @param chronicle the next part of the directory's, which may begin and end at other times than the increment
+ * @param colocations all that there are from here on, or null if they have not changed
  * @param consumers all that there are from here on, or null if they have not changed
  */
 record LoggedIncrement(
@@ -24,6 +26,7 @@ record LoggedIncrement(
         List<IndexDefinition> indexes,
         @Nullable Revocations revocations,
         Chronicle chronicle,
+@Nullable Colocations colocations,
         @Nullable List<ConsumerEntry> consumers) {
     void write(ByteWriter out) {
         increment.write(out);
@@ -34,6 +37,10 @@ record LoggedIncrement(
             revocations.write(out);
         }
         chronicle.write(out);
+out.writeBoolean(colocations != null);
+if (colocations != null) {
+colocations.write(out);
+}
         if (consumers != null) {
             out.writeList(consumers, ConsumerEntry::write);
         }
@@ -46,6 +53,7 @@ record LoggedIncrement(
                 in.readList(IndexDefinition::read),
                 format >= 4 && in.readBoolean() ? Revocations.read(in) : null,
                 format >= 4 ? Chronicle.read(in) : Chronicle.NONE,
+format >= 5 && in.readBoolean() ? Colocations.read(in) : null,
                 format >= 4 && in.hasMore() ? in.readList(ConsumerEntry::read) : null);
     }
 }

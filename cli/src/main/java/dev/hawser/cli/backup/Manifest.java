@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ConsumerEntry;
@@ -35,7 +36,7 @@ public record Manifest(
         List<IndexDefinition> indexes,
         Revocations revocations,
         HistoryPosition witness,
-        List<ConsumerEntry> consumers) {
+        List<ConsumerEntry> consumers, Colocations colocations) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -47,7 +48,7 @@ public record Manifest(
             long history,
             List<IndexDefinition> indexes,
             Revocations revocations,
-            List<ConsumerEntry> consumers) {
+            List<ConsumerEntry> consumers, Colocations colocations) {
         this(
                 id,
                 time,
@@ -60,7 +61,7 @@ public record Manifest(
                 indexes,
                 revocations,
                 HistoryPosition.START,
-                consumers);
+                consumers, colocations);
     }
 
     void write(ByteWriter out) {
@@ -76,6 +77,7 @@ public record Manifest(
         revocations.write(out);
         witness.write(out);
         out.writeList(consumers, ConsumerEntry::write);
+        colocations.write(out);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -90,7 +92,7 @@ public record Manifest(
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
                 ? new Manifest(
-                        id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE, List.of())
+                        id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE, List.of(), Colocations.NONE)
                 : new Manifest(
                         id,
                         time,
@@ -103,6 +105,6 @@ public record Manifest(
                         in.readList(IndexDefinition::read),
                         format < 4 ? Revocations.NONE : Revocations.read(in),
                         in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START,
-                        in.hasMore() ? in.readList(ConsumerEntry::read) : List.of());
+                        in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(), format < 5 ? Colocations.NONE : Colocations.read(in));
     }
 }

@@ -1,5 +1,7 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
@@ -87,6 +89,7 @@ public final class Restorer {
             hawser.admin("begin-restore", order);
             var restorer = new Restorer(hawser, manifest.id(), order, leased, fillers);
             restorer.revoke(manifest.revocations());
+            restorer.colocate(manifest.colocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.add(manifest.consumers());
             restorer.revoke(new Revocations(further));
@@ -125,6 +128,16 @@ public final class Restorer {
         for (Revocation revocation : revocations.all()) {
             if (!present.cover(revocation.kind(), revocation.value(), revocation.issuedThrough())) {
                 step("revoke", revocation);
+            }
+        }
+    }
+
+    /** They come before the shares, which are then created in their places. An earlier run may have ordered some. */
+    private void colocate(Colocations colocations) {
+        Colocations present = colocations.all().isEmpty() ? colocations : Copies.colocationsIn(hawser);
+        for (Colocation colocation : colocations.all()) {
+            if (present.named(colocation.name()) == null) {
+                step("colocate", colocation);
             }
         }
     }

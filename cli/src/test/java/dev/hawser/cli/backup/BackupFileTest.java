@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
@@ -55,7 +56,7 @@ class BackupFileTest {
                     0,
                     List.of(),
                     Revocations.NONE,
-                    List.of())::write);
+                    List.of(), Colocations.NONE)::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

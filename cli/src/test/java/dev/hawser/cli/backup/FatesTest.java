@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Command;
@@ -55,7 +56,7 @@ class FatesTest {
                 GroupState: deletionVersion readOnly deleted
                 """),
         RESTORED("""
-                Directory: revocations indexes
+                Directory: revocations indexes colocations
                 ShareEntry: generation filler
                 GroupState: uniqueIndexes consumers
                 """),
@@ -117,6 +118,7 @@ class FatesTest {
         var state = new DirectoryState(Directory.founded(new Founding(7, members, 1, 2)), 50);
         for (Command command : List.of(
                 new Command.CreateIndex(new IndexDefinition("numbers", "*", "slots", "number", true), 100),
+                new Command.Colocate(new Colocation("north", List.of("north/*"), 2)),
                 new Command.Revoke(new Revocation(Revocation.Kind.SUBJECT, "thief", 1, 2), 0),
                 new Command.SetStanding(3, Standing.DRAINING),
                 new Command.SetStanding(4, Standing.LEAVING),

@@ -1,5 +1,6 @@
 package dev.hawser.cli.backup;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.Spool;
@@ -43,7 +44,7 @@ record MadeUpFolder(BackupFolder files) {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
-                    List.of(),
+                    List.of(), Colocations.NONE,
                     files.base(number));
         }
     }
@@ -67,7 +68,7 @@ record MadeUpFolder(BackupFolder files) {
         HistoryRecord.finish(records, 0);
         var increment = new Increment(
                 HistoryPosition.after(Micros.ofSeconds(time)), 0, List.of(), false, List.of(), records.toSlice());
-        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null);
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null);
     }
 
     static LoggedIncrement caughtUp(long time) {
@@ -79,7 +80,7 @@ record MadeUpFolder(BackupFolder files) {
         long micros = Micros.ofSeconds(time);
         var increment =
                 new Increment(HistoryPosition.after(micros), micros, shares, true, List.of(), Slice.of(new byte[0]));
-        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null);
+        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null, null);
     }
 
     RestorePoint at(long timeOfDay) throws IOException {

@@ -2,6 +2,7 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.backup.RestorePoint.Exactness;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
@@ -55,7 +56,7 @@ class RestorePointTest {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
-                    List.of(),
+                    List.of(), Colocations.NONE,
                     folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.
@@ -74,7 +75,7 @@ class RestorePointTest {
                     List.of(),
                     records.toSlice());
             try (RecordWriter log = folder.beginLog(commit, HISTORY, HistoryPosition.after(timeOf(commit - 1)))) {
-                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null)::write);
+                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null)::write);
                 log.sync();
             }
             if (commit % 5 == 0) {

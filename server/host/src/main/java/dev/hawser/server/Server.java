@@ -1,5 +1,6 @@
 package dev.hawser.server;
 
+import dev.hawser.server.placement.Gatherer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -114,6 +115,7 @@ public final class Server {
     private final RoundTrips roundTrips;
     private final Placer placer;
     private final Merger merger;
+    private final Gatherer gatherer;
     private final Strays strays;
     private final @Nullable Splitter splitter;
     private final KeepingUp keepingUp;
@@ -173,6 +175,7 @@ public final class Server {
         roundTrips = new RoundTrips(control, courier, stalls);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
+gatherer = new Gatherer(control);
         strays = new Strays(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
@@ -232,7 +235,7 @@ public final class Server {
                 : null;
         splitter = replicas == null
                 ? null
-                : new Splitter(control, chores, replicas, placer::note, settings.splitAfterMicros());
+                : new Splitter(control, courier, chores, replicas, placer::note, settings.splitAfterMicros());
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
                 ? new Gateway(
@@ -382,7 +385,7 @@ public final class Server {
         if (shutdown.isHalting()) {
             return;
         }
-        var mailbox = new ServerMailbox(
+        var mailbox = new ServerMailbox(loop,
                 paths,
                 courier,
                 control.slowLeaders(),
@@ -396,7 +399,7 @@ public final class Server {
                 revocations,
                 this::onDirectoryLost,
                 timekeeper,
-                storeChanges);
+                storeChanges, splitter, gateway);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         control.copy().onSaved(directory -> reconcile());
         if (saved != null) {
@@ -429,6 +432,7 @@ public final class Server {
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
+gatherer.tick(replicas.leadsDirectory());
             strays.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
             keepingUp.tick(replicas.statuses());

@@ -1,5 +1,9 @@
 package dev.hawser.server;
 
+import dev.hawser.server.gateway.Gateway;
+import dev.hawser.server.placement.Splitter;
+import org.jspecify.annotations.Nullable;
+import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
@@ -15,7 +19,7 @@ import java.util.function.IntConsumer;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
-        Paths paths,
+        Loop loop, Paths paths,
         Courier courier,
         SlowLeaders slowLeaders,
 
@@ -29,7 +33,7 @@ record ServerMailbox(
         HeldRevocations revocations,
         IntConsumer onDirectoryLost,
         Timekeeper timekeeper,
-        StoreChanges storeChanges)
+        StoreChanges storeChanges, @Nullable Splitter splitter, @Nullable Gateway gateway)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -65,6 +69,15 @@ record ServerMailbox(
             keepingUp.onAnswer(committed);
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
+        } else if (message instanceof ToServer.AskOpened) {
+if (gateway != null) {
+            var unused = gateway.sampleOpenedTogether()
+                    .thenAcceptAsync(sample -> courier.send(Mailbox.ofServer(from), new ToServer.Opened(sample)), loop);
+}
+        } else if (message instanceof ToServer.Opened opened) {
+if (splitter != null) {
+ splitter.onOpened(from, opened);
+}
         } else if (message instanceof ToServer.HistoryFull) {
             paths.liveness().onHistoryFull();
         } else if (message instanceof ToServer.Ping ping) {

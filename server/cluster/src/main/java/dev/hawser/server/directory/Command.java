@@ -201,15 +201,22 @@ public sealed interface Command extends Message {
                 restored.put(names.get(i), restoredGenerations.get(i));
             }
             long next = directory.nextGeneration();
+            List<Integer> groups = groupsOf(state.layout());
             return state.with(directory.with(directory
                     .shares()
                     .create(
                             names,
                             name -> restored.getOrDefault(name, next),
                             filler,
-                            groupsOf(state.layout()),
+                            groups,
                             directory.placement(),
-                            directory.indexes())));
+                            name -> homeOfNew(name, groups, directory))));
+        }
+
+        /** A share whose colocation is in a lost group begins elsewhere, where it can be used, and follows later. */
+        private static int homeOfNew(String name, List<Integer> groups, Directory directory) {
+            int home = directory.homeOf(name);
+            return groups.contains(home) ? home : directory.indexes().homeOfNew(name);
         }
 
         private List<Integer> groupsOf(Layout layout) {
@@ -368,7 +375,10 @@ public sealed interface Command extends Message {
             Layout layout = grown.layout();
             Refusal.unless(layout.dataGroups().containsAll(List.of(from, to)), "the groups have changed meanwhile");
             var split = new Splits.Split(from, to, shares.size(), reason);
-            return state.with(layout.with(layout.splits().beginning(split, shares)));
+            Directory directory = state.directory();
+            Colocations following = directory.colocations().following(
+                    directory.shares().stream().filter(share -> shares.contains(share.id())), from, to, layout);
+            return state.with(directory.with(following).with(layout.with(layout.splits().beginning(split, shares))));
         }
     }
 
@@ -463,6 +473,42 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(state.directory().with(state.directory().indexes().without(name, time)));
+        }
+    }
+
+    /** Says which shares belong together. Those that are elsewhere then move by {@link Gather}. */
+    @Kind(230)
+    record Colocate(Colocation colocation) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            return state.with(directory.with(directory.colocations().with(colocation, directory)));
+        }
+    }
+
+    @Kind(231)
+    record DropColocation(String name) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().with(state.directory().colocations().without(name)));
+        }
+    }
+
+    /** Starts to move those of the shares home that are strays, and at rest. */
+    @Kind(232)
+    record Gather(List<Integer> shares) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Directory directory = state.directory();
+            List<ShareEntry> moving = shares.stream()
+                    .map(directory.shares()::get)
+                    .filter(Objects::nonNull)
+                    .filter(share -> !share.isMoving() && directory.isStray(share))
+                    .map(share -> share.moving(directory.homeOf(share.name()), false))
+                    .toList();
+            return directory.mayGather() && !moving.isEmpty()
+                    ? state.with(directory.with(directory.shares().with(moving)))
+                    : state;
         }
     }
 
@@ -662,6 +708,15 @@ public sealed interface Command extends Message {
             }
             directory.indexes().admit(entry.name(), to);
             boolean stays = entry.group() == to;
+            Colocation colocation = directory.colocations().of(entry.name());
+            // A restore must bring the shares of a unique index together before it orders that.
+            if (colocation != null && !stays && directory.provenance().phase() == Phase.SERVING) {
+                Refusal.unless(
+                        to == Colocations.homeOf(colocation, state.layout()),
+                        "'%s' belongs to the colocation '%s'; move all of that with 'hawser colocate set --group', or drop it",
+                        entry.name(),
+                        colocation.name());
+            }
             Refusal.unless(
                     entry.movingTo() != to || !entry.callingOff(),
                     "the move of '%s' to group %d is being called off; order it again when that has ended",

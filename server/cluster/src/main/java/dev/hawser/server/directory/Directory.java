@@ -1,5 +1,6 @@
 package dev.hawser.server.directory;
 
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -23,7 +24,7 @@ public record Directory(
         ReadOnly readOnly,
         Releases releases,
         Revocations revocations,
-        Indexes indexes) {
+        Indexes indexes, Colocations colocations) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -54,7 +55,7 @@ public record Directory(
                 ReadOnly.NEVER,
                 new Releases(Versions.CLUSTER.newest(), List.of(), 0),
                 Revocations.NONE,
-                Indexes.NONE);
+                Indexes.NONE, Colocations.NONE);
     }
 
     /**
@@ -70,6 +71,25 @@ public record Directory(
         return !share.isMoving() && !share.deleting() && indexes.pinning(share.name()) == null;
     }
 
+    /** Returns the group in which a colocation wants the share, or 0 if none does, or if a unique index decides that. */
+    public int homeOf(String share) {
+        Colocation colocation = colocations.of(share);
+        return colocation == null || indexes.pinning(share) != null ? 0 : Colocations.homeOf(colocation, layout);
+    }
+
+    /** Tells whether the share has yet to be moved to the others of its colocation. */
+    public boolean isStray(ShareEntry share) {
+        int home = homeOf(share.name());
+        return home != 0 && home != share.group() && !share.deleting();
+    }
+
+    /** Tells whether strays may move. Splits, merges and restores place shares themselves. */
+    public boolean mayGather() {
+        return !layout.merges().isUnderWay()
+                && !layout.splits().isUnderWay()
+                && provenance.phase() == Provenance.Phase.SERVING;
+    }
+
     /** Returns the same contents as a later version. */
     Directory renumbered() {
         return with(history.next());
@@ -77,7 +97,7 @@ public record Directory(
 
     Directory with(History next) {
         return new Directory(
-                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations, indexes);
+                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations, indexes, colocations);
     }
 
     Directory with(Provenance next) {
@@ -94,7 +114,7 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes);
+                        indexes, colocations);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -118,7 +138,7 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes);
+                        indexes, colocations);
     }
 
     Directory with(Shares next) {
@@ -135,7 +155,7 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes);
+                        indexes, colocations);
     }
 
     Directory with(Indexes next) {
@@ -149,8 +169,12 @@ public record Directory(
                 shares,
                 readOnly,
                 releases,
-                revocations,
-                next);
+                revocations, next, colocations);
+    }
+
+    Directory with(Colocations next) {
+        return next.equals(colocations) ? this : new Directory(
+                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, releases, revocations, indexes, next);
     }
 
     Directory with(ReadOnly next) {
@@ -165,7 +189,7 @@ public record Directory(
                 next,
                 releases,
                 revocations,
-                indexes);
+                indexes, colocations);
     }
 
     public Directory with(Releases next) {
@@ -180,7 +204,7 @@ public record Directory(
                 readOnly,
                 next,
                 revocations,
-                indexes);
+                indexes, colocations);
     }
 
     Directory with(Revocations next) {
@@ -195,18 +219,23 @@ public record Directory(
                 readOnly,
                 releases,
                 next,
-                indexes);
+                indexes, colocations);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
     public Slice encodeUpdate(long knownRevision) {
+        return encodeUpdate(knownRevision, IdRanges.NONE);
+    }
+
+    /** Also leaves out deletions that the reader has. Servers of version 10 cannot read that. */
+    public Slice encodeUpdate(long knownRevision, IdRanges knownDeleted) {
         ByteWriter out = new ByteWriter().writeLong(cluster);
         history.write(out);
         secret.write(out);
         out.writeEnum(placement);
         provenance.write(out);
         layout.write(out);
-        shares.write(out, knownRevision);
+        shares.write(out, knownRevision, knownDeleted);
         layout.storeSet().write(out);
         readOnly.write(out);
         layout.merges().write(out);
@@ -216,6 +245,9 @@ public record Directory(
         layout.splits().write(out);
         if (releases.shortOwnersEnd() != Releases.NO_END || releases.version() >= FIRST_VERSION_WITH_ALL_PARTS) {
             out.writeVarint(releases.shortOwnersEnd());
+        }
+        if (releases.version() >= Colocations.FIRST_VERSION) {
+            colocations.write(out);
         }
         return out.toSlice();
     }
@@ -248,6 +280,8 @@ public record Directory(
         layout = in.hasMore() ? layout.with(Splits.read(in)) : layout;
         // Those of format 8 end here.
         releases = in.hasMore() ? releases.endingShortOwnersAt(in.readVarint()) : releases;
+        // Those of format 10 end here.
+        Colocations colocations = in.hasMore() ? Colocations.read(in) : Colocations.NONE;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();
@@ -265,7 +299,7 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes);
+                        indexes, colocations);
     }
 
     public void write(ByteWriter out) {

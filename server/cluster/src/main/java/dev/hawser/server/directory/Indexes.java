@@ -71,14 +71,15 @@ public record Indexes(long orderedAt, List<IndexEntry> all) {
         List<IndexEntry> overlapping = all.stream()
                 .filter(index -> index.isUnique() && NamePatterns.overlap(index.pattern(), pattern))
                 .toList();
+        int preferred = Math.max(Merges.SURVIVOR, directory.colocations().homeFor(pattern, directory.layout()));
         int home = shares.isEmpty()
-                ? (overlapping.isEmpty() ? Merges.SURVIVOR : overlapping.get(0).home())
+                ? (overlapping.isEmpty() ? preferred : overlapping.get(0).home())
                 : shares.get(0).group();
         for (ShareEntry share : shares) {
             Refusal.unless(!share.isMoving(), "'%s' is moving; create the index once that has ended", share.name());
             Refusal.unless(
                     share.group() == home,
-                    "a unique index needs all its shares in one group, but '%s' is in group %d and '%s' in group %d; see 'hawser move' and 'hawser merge'",
+                    "a unique index needs all its shares in one group, but '%s' is in group %d and '%s' in group %d; see 'hawser colocate', 'hawser move' and 'hawser merge'",
                     shares.get(0).name(),
                     home,
                     share.name(),

@@ -16,13 +16,19 @@ public final class NamePatterns {
                 && one.regionMatches(one.length() - end, other, other.length() - end, end);
     }
 
+    /** Returns what all names of the pattern begin with. */
+    static String prefixOf(String pattern) {
+        int star = pattern.indexOf('*');
+        return star < 0 ? pattern : pattern.substring(0, star);
+    }
+
     public static boolean matches(String pattern, String name) {
+        if (!name.regionMatches(0, pattern, 0, Math.max(0, pattern.indexOf('*')))) {
+            return false;
+        }
         String[] pieces = pattern.split("\\*", -1);
         if (pieces.length == 1) {
             return name.equals(pattern);
-        }
-        if (!name.startsWith(pieces[0])) {
-            return false;
         }
         // Taking each piece at its first occurrence leaves the most room for the rest, so nothing is tried twice.
         int position = pieces[0].length();

@@ -1,5 +1,9 @@
 package dev.hawser.server.directory;
 
+import java.util.function.ToIntFunction;
+import java.util.HashMap;
+import java.util.Map;
+import dev.hawser.server.directory.ShareRows.Row;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
@@ -23,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * changed it, so a copy that is behind needs only those entries and the ids that are gone.
  */
 public final class Shares {
-    public static final Shares NONE = new Shares(0, IdRanges.NONE, List.of(), Tree.empty(), Tree.empty(), 0);
+    public static final Shares NONE = new Shares(0, IdRanges.NONE, ShareRows.NONE, Map.of(), Tree.empty(), Tree.empty(), 0);
 
     /** The most shares that a cluster can have at once. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
@@ -34,6 +38,7 @@ public final class Shares {
     private static final int HELD_BYTES_PER_SHARE = 350;
 
     private static final int ENCODED_BYTES_PER_SHARE = 32;
+    private static final int SHARES_PER_LANDMARK = 32;
 
     /** A server has its own copy, and may be given a replica of group 0, which builds another. */
     private static final int HELD_COPIES = 2;
@@ -41,33 +46,33 @@ public final class Shares {
     /** The whole directory is encoded for the disk, for checkpoints and for servers that lack it, and all that may happen at once. */
     private static final int ENCODED_COPIES = 4;
 
-    private record Row(ShareEntry share, long revision) {}
-
     private final long revision;
     private final IdRanges deleted;
 
-    /** In the order of their ids. */
-    private final List<Row> rows;
+    private final ShareRows rows;
+    private final Map<Integer, Integer> countsByGroup;
 
     private final Tree<ShareEntry> byName;
     private final Tree<ShareEntry> byNaturalKey;
     private final long heapBytes;
 
-    /** By row. They are worked out when first asked for, as most versions are never asked. */
-    private volatile int @Nullable [] ordinals;
+    /** Every so many of the natural keys. They are found when first asked for, as most versions are never asked. */
+    private volatile @Nullable List<Key> landmarks;
 
     private volatile @Nullable List<ShareEntry> moving;
 
     private Shares(
             long revision,
             IdRanges deleted,
-            List<Row> rows,
+            ShareRows rows,
+Map<Integer, Integer> countsByGroup,
             Tree<ShareEntry> byName,
             Tree<ShareEntry> byNaturalKey,
             long heapBytes) {
         this.revision = revision;
         this.deleted = deleted;
         this.rows = rows;
+this.countsByGroup = countsByGroup;
         this.byName = byName;
         this.byNaturalKey = byNaturalKey;
         this.heapBytes = heapBytes;
@@ -88,7 +93,11 @@ public final class Shares {
     }
 
     public int count() {
-        return rows.size();
+        return byName.size();
+    }
+
+    public int countIn(int group) {
+        return countsByGroup.getOrDefault(group, 0);
     }
 
     /** Returns about how much of its heap every server must keep for these shares' entries. */
@@ -127,14 +136,7 @@ public final class Shares {
 
     /** Returns the share, or null if it has been deleted or is newer than this revision. */
     public @Nullable ShareEntry get(int id) {
-        int row = rowOf(id);
-        return row < 0 ? null : rows.get(row).share;
-    }
-
-    /** Returns the index of the id's row, or a negative number. */
-    private int rowOf(int id) {
-        return Collections.binarySearch(
-                rows, new Row(new ShareEntry(id, "", 0), 0), Comparator.comparingInt(row -> row.share.id()));
+        return rows.get(id);
     }
 
     public @Nullable ShareEntry get(String name) {
@@ -143,17 +145,35 @@ public final class Shares {
 
     /** Returns how many shares come before this one in the natural order of names. One that is not known here comes last. */
     public int ordinalOf(int id) {
-        int[] known = ordinals;
+        ShareEntry share = get(id);
+        if (share == null) {
+            return count();
+        }
+        List<Key> known = landmarks();
+        Key key = NaturalOrder.keyOf(share.name());
+        int found = Collections.binarySearch(known, key);
+        int landmark = found >= 0 ? found : -found - 2;
+        int ordinal = landmark * SHARES_PER_LANDMARK;
+        for (Cursor<ShareEntry> cursor = byNaturalKey.scan(new KeyRange(known.get(landmark), Key.RESERVED));
+                cursor.next() && cursor.value().id() != id; ) {
+            ordinal++;
+        }
+        return ordinal;
+    }
+
+    private List<Key> landmarks() {
+        List<Key> known = landmarks;
         if (known == null) {
-            known = new int[count()];
+            known = new ArrayList<>();
             Cursor<ShareEntry> cursor = byNaturalKey.scan(KeyRange.ORDINARY);
             for (int ordinal = 0; cursor.next(); ordinal++) {
-                known[rowOf(cursor.value().id())] = ordinal;
+                if (ordinal % SHARES_PER_LANDMARK == 0) {
+                    known.add(cursor.key());
+                }
             }
-            ordinals = known;
+            landmarks = known;
         }
-        int row = rowOf(id);
-        return row < 0 ? count() : known[row];
+        return known;
     }
 
     /** Returns the shares whose names start with the prefix, by name. */
@@ -171,20 +191,34 @@ public final class Shares {
 
     /** Returns all shares, by id. */
     public Stream<ShareEntry> stream() {
-        return rows.stream().map(Row::share);
+        return rows.all();
+    }
+
+    /** Returns the shares that have been added or changed after a revision, by id. */
+    public Stream<ShareEntry> changedSince(long known) {
+        return rows.since(known).map(Row::share);
+    }
+
+    /** Returns the shares of which a move has ended, by id. */
+    public Stream<ShareEntry> moved() {
+        return rows.moved();
+    }
+
+    /** Returns the shares whose deletion has begun, by id. */
+    public List<ShareEntry> deleting() {
+        return rows.deleting();
     }
 
     /** Returns the shares that are moving, by id. Every leader keeps asking, so a revision looks for them only once. */
     public List<ShareEntry> moving() {
         List<ShareEntry> known = moving;
         if (known == null) {
-            known = stream().filter(ShareEntry::isMoving).toList();
+            known = rows.moving();
             moving = known;
         }
         return known;
     }
 
-    /** Returns the shares of one group, by id. */
     /** Returns them as people order their names. */
     public List<ShareEntry> inNaturalOrder() {
         List<ShareEntry> all = new ArrayList<>();
@@ -194,6 +228,7 @@ public final class Shares {
         return all;
     }
 
+    /** Returns the shares of one group, by id. */
     public List<ShareEntry> inGroup(int group) {
         return stream().filter(share -> share.group() == group).toList();
     }
@@ -205,7 +240,7 @@ public final class Shares {
             long filler,
             List<Integer> groups,
             SharePlacement placement,
-            Indexes indexes) {
+            ToIntFunction<String> homes) {
         List<String> missing =
                 names.stream().distinct().filter(name -> get(name) == null).toList();
         Refusal.unless(
@@ -218,7 +253,7 @@ public final class Shares {
         missing.forEach(Shares::checkName);
         return missing.isEmpty()
                 ? this
-                : with(new ShareAssigner(this, byNaturalKey, generations, groups, indexes)
+                : with(new ShareAssigner(this, byNaturalKey, generations, groups, homes)
                         .deal(missing, placement).stream()
                                 .map(share -> share.withFiller(filler))
                                 .toList());
@@ -269,12 +304,12 @@ public final class Shares {
     }
 
     /** Writes what a copy at the known revision lacks. */
-    void write(ByteWriter out, long known) {
+    void write(ByteWriter out, long known, IdRanges knownDeleted) {
         out.writeVarint(known).writeVarint(revision);
-        deleted.write(out);
+        deleted.minus(knownDeleted).write(out);
         out.writeList(
-                rows.stream().filter(row -> row.revision > known).toList(),
-                (Row row, ByteWriter list) -> row.share.write(list.writeVarint(row.revision)));
+                rows.since(known).toList(),
+                (Row row, ByteWriter list) -> row.share().write(list.writeVarint(row.revision())));
     }
 
     /** Applies what {@link #write} wrote, or returns null if that was for a later revision than this. */
@@ -291,39 +326,41 @@ public final class Shares {
         if (known > revision) {
             return null;
         }
-        return next <= revision ? this : changed(next, nextDeleted, changed);
+        return next <= revision ? this : changed(next, deleted.plus(nextDeleted), changed);
     }
 
-    /** Takes rows in the order of their ids. New ids are above all others, so that order is kept. */
     private Shares changed(long nextRevision, IdRanges nextDeleted, List<Row> changed) {
-        List<Row> all = new ArrayList<>(rows);
         TreeEditor<ShareEntry> names = byName.edit();
         TreeEditor<ShareEntry> naturalKeys = byNaturalKey.edit();
-        // Old names go first, as an update may bring a later share of the same name.
+        Map<Integer, Integer> counts = new HashMap<>(countsByGroup);
         IdRanges gone = nextDeleted.minus(deleted);
+        List<ShareEntry> removed = gone.flatMap(rows::between).toList();
+        List<Row> kept = changed.stream().filter(row -> !gone.contains(row.share().id())).toList();
         long nextBytes = heapBytes;
-        for (ShareEntry share :
-                stream().filter(share -> gone.contains(share.id())).toList()) {
+        // Old names go first, as an update may bring a later share of the same name.
+        for (ShareEntry share : removed) {
             Key key = Key.of(share.name());
             Key naturalKey = NaturalOrder.keyOf(share.name());
             names.remove(key);
             naturalKeys.remove(naturalKey);
+            counts.merge(share.group(), -1, Integer::sum);
             nextBytes -= heapBytesOf(share.name(), key, naturalKey);
         }
-        for (Row row : changed) {
-            Key key = Key.of(row.share.name());
-            Key naturalKey = NaturalOrder.keyOf(row.share.name());
-            int place = rowOf(row.share.id());
-            if (place < 0) {
-                all.add(row);
-                nextBytes += heapBytesOf(row.share.name(), key, naturalKey);
+        for (Row row : kept) {
+            ShareEntry share = row.share();
+            Key key = Key.of(share.name());
+            Key naturalKey = NaturalOrder.keyOf(share.name());
+            ShareEntry before = get(share.id());
+            if (before == null) {
+                nextBytes += heapBytesOf(share.name(), key, naturalKey);
             } else {
-                all.set(place, row);
+                counts.merge(before.group(), -1, Integer::sum);
             }
-            names.put(key, row.share);
-            naturalKeys.put(naturalKey, row.share);
+            counts.merge(share.group(), 1, Integer::sum);
+            names.put(key, share);
+            naturalKeys.put(naturalKey, share);
         }
-        all.removeIf(row -> gone.contains(row.share.id()));
-        return new Shares(nextRevision, nextDeleted, all, names.freeze(), naturalKeys.freeze(), nextBytes);
+        return new Shares(
+                nextRevision, nextDeleted, rows.changed(removed, kept), counts, names.freeze(), naturalKeys.freeze(), nextBytes);
     }
 }

@@ -239,6 +239,16 @@ public sealed interface ToServer extends Message {
     @Kind(190)
     record Revoked(List<HeldRevocation> held) implements ToServer {}
 
+    /** Asks a gateway which shares its processes have open together, as the sender may soon split a group. */
+    @Kind(230)
+    record AskOpened() implements ToServer {
+        public static final int FIRST_VERSION = 11;
+    }
+
+    /** Answers {@code AskOpened}, with the ids of the shares of each of some sessions. */
+    @Kind(231)
+    record Opened(List<List<Integer>> sessions) implements ToServer {}
+
     @Override
     default void write(ByteWriter out) {
         ToServerCodec.write(this, out);

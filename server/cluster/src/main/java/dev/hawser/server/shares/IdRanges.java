@@ -1,5 +1,7 @@
 package dev.hawser.server.shares;
 
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.Arrays;
@@ -64,6 +66,13 @@ public final class IdRanges {
 
     public int rangeCount() {
         return bounds.length / 2;
+    }
+
+    /** Joins what the function makes of each range's first and last id. */
+    public <T> Stream<T> flatMap(BiFunction<Integer, Integer, Stream<T>> ofRange) {
+        return IntStream.range(0, rangeCount())
+                .boxed()
+                .flatMap(range -> ofRange.apply(bounds[2 * range], bounds[2 * range + 1] - 1));
     }
 
     public IdRanges plus(IdRanges other) {

@@ -82,7 +82,7 @@ class SharePlacementTest {
         names.add("1/".repeat(Shares.MAX_NAME_BYTES / 2));
 
         assertThat(Shares.NONE
-                        .create(names, name -> 0, 0, upTo(GROUPS), NEIGHBOURS, Indexes.NONE)
+                        .create(names, name -> 0, 0, upTo(GROUPS), NEIGHBOURS, name -> 0)
                         .count())
                 .isEqualTo(401);
     }
@@ -96,7 +96,7 @@ class SharePlacementTest {
                     0,
                     upTo(groups),
                     placement,
-                    Indexes.NONE);
+                    name -> 0);
         }
         return shares;
     }

@@ -2,6 +2,7 @@ package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import java.util.ArrayList;
@@ -63,12 +64,12 @@ class SharesTest {
     }
 
     private static Shares create(Shares shares, String name) {
-        return shares.create(List.of(name), unused -> 0, 0, List.of(1, 2, 3), SharePlacement.NEIGHBOURS, Indexes.NONE);
+        return shares.create(List.of(name), unused -> 0, 0, List.of(1, 2, 3), SharePlacement.NEIGHBOURS, any -> 0);
     }
 
     private static Slice update(Shares shares, long knownRevision) {
         var out = new ByteWriter();
-        shares.write(out, knownRevision);
+        shares.write(out, knownRevision, IdRanges.NONE);
         return out.toSlice();
     }
 }

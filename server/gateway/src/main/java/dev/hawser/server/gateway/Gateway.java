@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway;
 
+import java.util.stream.Stream;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.Catalog;
@@ -141,6 +142,16 @@ public final class Gateway {
             report = report.thenApplyAsync(soFar -> soFar.plus(lane.report()), lane.loop());
         }
         return report;
+    }
+
+    /** Gathers the ids of the shares of some sessions, and completes on a lane's loop. Any thread may call it. */
+    public CompletableFuture<List<List<Integer>>> sampleOpenedTogether() {
+        CompletableFuture<List<List<Integer>>> sample = CompletableFuture.completedFuture(List.of());
+        for (Lane lane : lanes) {
+            sample = sample.thenApplyAsync(
+                    soFar -> Stream.concat(soFar.stream(), lane.sampleOpenedTogether().stream()).toList(), lane.loop());
+        }
+        return sample;
     }
 
     /** Old copies get what the present ones leave, but some room however full the heap is. */

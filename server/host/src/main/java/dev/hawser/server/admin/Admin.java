@@ -1,5 +1,7 @@
 package dev.hawser.server.admin;
 
+import dev.hawser.server.directory.Colocations;
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
@@ -90,6 +92,15 @@ public final class Admin {
                     Admin::hasLoggedIndexes,
                     call);
         }
+        if (command.equals("colocate")) {
+            Colocation wanted = Json.read(arguments, Colocation.class);
+            Refusal.unless(wanted.group() >= 0, "groups are numbered from 1");
+            return () -> colocate(new Command.Colocate(wanted), wanted.name(), call);
+        }
+        if (command.equals("drop-colocation")) {
+            String name = Json.read(arguments, Colocation.class).name();
+            return () -> colocate(new Command.DropColocation(name), name, call);
+        }
         Order order = Json.read(arguments, Order.class);
         return () -> dispatch(command, order, call);
     }
@@ -170,6 +181,8 @@ public final class Admin {
                                 latest -> answer.accept(new IndexDefinition.Listing(latest.indexes().all().stream()
                                         .map(IndexDefinition::of)
                                         .toList()))));
+            case "colocations" ->
+                control.client().refresh(answer.after(latest -> slowLoop.execute(() -> answer.accept(latest.colocations().listedIn(latest)))));
             case "chronicle" -> control.client().readChronicle(Math.max(0, order.time()), answer.after(answer::accept));
             case "move" -> move(order, call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
@@ -201,6 +214,20 @@ public final class Admin {
                         call);
             default -> throw new Refusal(Problem.Code.INVALID, "this server's release knows no such command");
         }
+    }
+
+    private void colocate(Command command, String name, Call call) {
+        var tooEarly = new Command.Refuse(new Problem(
+                Problem.Code.INVALID, "colocations need release 0.6.0 on every server; finish the upgrade first"));
+        control.client().refresh(call.answer.after(fresh -> submit(
+                fresh.releases().version() >= Colocations.FIRST_VERSION ? command : tooEarly,
+                next -> {
+                    Colocation colocation = next.colocations().named(name);
+                    return colocation == null
+                            ? "the colocation '%s' is dropped, and its shares stay where they are".formatted(name)
+                            : "the shares of '%s' belong in group %d".formatted(name, colocation.group());
+                },
+                call)));
     }
 
     private void setReadOnly(boolean on, String result, Call call) {

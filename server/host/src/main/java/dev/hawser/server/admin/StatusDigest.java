@@ -133,6 +133,7 @@ final class StatusDigest {
                 && !stores.isChanging()
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
+                && directory.colocations().membersIn(directory.shares()).noneMatch(directory::isStray)
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
                 && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slow, misfits))
                         .isEmpty();
@@ -159,7 +160,7 @@ final class StatusDigest {
         return directory.layout().merges().isUnderWay()
                 ? new ClusterStatus.Merge(
                         directory.shares().count()
-                                - directory.shares().inGroup(Merges.SURVIVOR).size(),
+                                - directory.shares().countIn(Merges.SURVIVOR),
                         all.subList(1, all.size()))
                 : null;
     }

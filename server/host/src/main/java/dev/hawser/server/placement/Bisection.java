@@ -26,6 +26,9 @@ final class Bisection {
     /** A commit across groups is prepared, voted on and decided alone, so it costs each leader about as much as so many more plain ones. */
     private static final int CROSSING_COST = 4;
 
+    /** A view that spans groups waits for both. If all did, that would cancel the gain of halving the load. */
+    private static final double SPANNING_COST = 0.5;
+
     /**
      * What a cut comes to.
      *
@@ -37,9 +40,11 @@ final class Bisection {
     private static final class Tie {
         final int[] shares;
         final int weight;
+        final boolean isSession;
         int staying;
 
-        Tie(int[] shares, int weight) {
+        Tie(int[] shares, int weight, boolean isSession) {
+            this.isSession = isSession;
             this.shares = shares;
             this.weight = weight;
         }
@@ -57,6 +62,8 @@ final class Bisection {
     private final BitSet staying = new BitSet();
     private final Queue<Candidate> frontier = new PriorityQueue<>(
             Comparator.comparingDouble(Candidate::attachment).reversed().thenComparingInt(Candidate::share));
+    private final int sessions;
+    private int spanningSessions;
     private long load;
     private long crossingLoad;
     private double weight;
@@ -65,9 +72,10 @@ final class Bisection {
     /**
      * Takes the shares in the order in which those without ties should stay. Inside, each goes by its place in that list.
      *
+     * @param opened the shares of each of some sessions
      * @param bytesById their sizes if those are to be halved, or null if the load is
      */
-    Bisection(List<Integer> ids, List<ShareUse> sample, @Nullable Map<Integer, Long> bytesById) {
+    Bisection(List<Integer> ids, List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
         this.ids = ids;
         crossingCost = bytesById == null ? CROSSING_COST : 1;
         weights = new double[ids.size()];
@@ -80,12 +88,13 @@ final class Bisection {
             ties.add(new ArrayList<>());
         }
         for (ShareUse use : sample) {
-            add(
-                    use.shares().stream()
-                            .filter(places::containsKey)
-                            .mapToInt(places::get)
-                            .toArray(),
+            add(placesOf(use.shares(), places),
                     use.isContended());
+        }
+        sessions = opened.size();
+        for (List<Integer> shares : opened) {
+            // Together they pull as hard as the commits do.
+            link(new Tie(placesOf(shares, places), (int) Math.max(1, load / sessions), true));
         }
         for (int share = 0; share < ids.size(); share++) {
             weights[share] = bytesById == null ? weights[share] : (double) bytesById.getOrDefault(ids.get(share), 0L);
@@ -101,14 +110,14 @@ final class Bisection {
             keep(hottest);
         }
         List<Integer> keptSinceBest = new ArrayList<>();
-        double best = worth().burden;
+        double best = cost();
         for (int first = staying.nextClearBit(0); first < ids.size(); first = staying.nextClearBit(first)) {
             int next = frontier.isEmpty() ? first : frontier.remove().share;
             if (!staying.get(next)) {
                 keep(next);
                 keptSinceBest.add(ids.get(next));
-                if (worth().burden <= best) {
-                    best = worth().burden;
+                if (cost() <= best) {
+best = cost();
                     keptSinceBest.clear();
                 }
             }
@@ -126,12 +135,22 @@ final class Bisection {
     }
 
     private void add(int[] shares, boolean isContended) {
-        var tie = new Tie(shares, isContended ? CONTENDED_WEIGHT : 1);
+        var tie = new Tie(shares, isContended ? CONTENDED_WEIGHT : 1, false);
         load += tie.weight;
         for (int share : shares) {
             weights[share] += (double) tie.weight / shares.length;
             contention[share] += isContended ? 1 : 0;
-            if (shares.length > 1) {
+        }
+        link(tie);
+    }
+
+    private static int[] placesOf(List<Integer> shares, Map<Integer, Integer> places) {
+        return shares.stream().filter(places::containsKey).mapToInt(places::get).toArray();
+    }
+
+    private void link(Tie tie) {
+        if (tie.shares.length > 1) {
+            for (int share : tie.shares) {
                 ties.get(share).add(tie);
                 tied[share] += tie.weight;
             }
@@ -143,12 +162,24 @@ final class Bisection {
         stayingWeight += weights[share];
         for (Tie tie : ties.get(share)) {
             if (++tie.staying == tie.shares.length) {
-                crossingLoad -= tie.weight;
+                countCrossing(tie, -1);
             } else if (tie.staying == 1) {
-                crossingLoad += tie.weight;
+                countCrossing(tie, 1);
                 attachOthersOf(tie);
             }
         }
+    }
+
+    private void countCrossing(Tie tie, int sign) {
+        if (tie.isSession) {
+            spanningSessions += sign;
+        } else {
+            crossingLoad += (long) sign * tie.weight;
+        }
+    }
+
+    private double cost() {
+        return worth().burden + SPANNING_COST * spanningSessions / Math.max(1, sessions);
     }
 
     private void attachOthersOf(Tie tie) {

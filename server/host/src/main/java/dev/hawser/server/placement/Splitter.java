@@ -1,5 +1,8 @@
 package dev.hawser.server.placement;
 
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.server.peers.Courier;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Answer;
@@ -56,18 +59,21 @@ public final class Splitter {
     private record Need(int group, Watch watch, boolean isBusy, List<Integer> filling, String reason) {}
 
     private final Control control;
+    private final Courier courier;
     private final Loop slowLoop;
     private final LocalReplicas replicas;
     private final Consumer<String> notes;
     private final long patienceMicros;
     private final Map<Integer, Watch> watches = new TreeMap<>();
     private final SingleFlight continuing = new SingleFlight();
+    private final Map<Integer, ToServer.Opened> openedByGateway = new TreeMap<>();
     private long ticks;
 
     /** Makes one that leaves the search for a boundary to the slow loop, and notes for operators why a strained group does not split. */
     public Splitter(
-            Control control, Loop slowLoop, LocalReplicas replicas, Consumer<String> notes, long patienceMicros) {
+            Control control, Courier courier, Loop slowLoop, LocalReplicas replicas, Consumer<String> notes, long patienceMicros) {
         this.control = control;
+this.courier = courier;
         this.slowLoop = slowLoop;
         this.replicas = replicas;
         this.notes = notes;
@@ -86,6 +92,22 @@ public final class Splitter {
             Map<Integer, LocalReplica> leaders = replicas.leadersOfData();
             watches.keySet().retainAll(leaders.keySet());
             leaders.forEach((group, replica) -> look(directory, group, replica));
+            askWhatIsOpened(directory);
+        }
+    }
+
+    public void onOpened(int gateway, ToServer.Opened opened) {
+        openedByGateway.put(gateway, opened);
+    }
+
+    /** Commits do not show what processes only read, so the gateways are asked once a search is near. */
+    private void askWhatIsOpened(Directory directory) {
+        if (watches.values().stream().allMatch(watch -> 2 * watch.strainedMicros < patienceMicros)) {
+            openedByGateway.clear();
+        } else if (directory.releases().version() >= ToServer.AskOpened.FIRST_VERSION) {
+            directory.layout().members().stream()
+                    .filter(server -> server.member().gateway())
+                    .forEach(server -> courier.send(Mailbox.ofServer(server.id()), new ToServer.AskOpened()));
         }
     }
 
@@ -122,19 +144,12 @@ public final class Splitter {
 
     private void search(Directory directory, LocalReplica replica, Need need) {
         List<List<ShareUse>> samples = List.copyOf(need.watch.samples);
+        List<List<Integer>> opened = openedByGateway.values().stream()
+                .flatMap(answer -> answer.sessions().stream())
+                .toList();
         replica.ask(GroupService::bytesByShare, slowLoop, bytes -> {
-            List<ShareEntry> shares = directory.shares().inNaturalOrder().stream()
-                    .filter(share -> share.group() == need.group)
-                    .toList();
-            Set<Integer> pinned = shares.stream()
-                    .filter(share -> !directory.mayLeaveInSplit(share))
-                    .map(ShareEntry::id)
-                    .collect(Collectors.toSet());
-            Optional<Boundary> boundary = Boundary.find(
-                    shares.stream().map(ShareEntry::id).toList(),
-                    pinned::contains,
-                    samples.stream().flatMap(List::stream).toList(),
-                    need.isBusy ? null : bytes);
+            Optional<Boundary> boundary = new SplitUnits(directory, need.group)
+                    .findBoundary(samples.stream().flatMap(List::stream).toList(), opened, need.isBusy ? null : bytes);
             // An old copy could lack an operator's merge, and even a refused growth turns time rounds on for some
             // seconds.
             control.loop()
@@ -151,7 +166,7 @@ public final class Splitter {
             Command.BeginSplit.admit(directory, time);
             Refusal.unless(
                     found.isPresent(),
-                    "no boundary would relieve it: too much is in one share, or in shares that commit together or have a unique index");
+                    "no boundary would relieve it: too much is in one share, or in shares that commit together, are colocated or have a unique index");
             Boundary boundary = found.orElseThrow();
             GroupEntry target = target(directory);
             List<Long> leavingBytes = boundary.leavers().stream()

@@ -25,7 +25,7 @@ class BoundaryTest {
         Collections.shuffle(ids, random);
 
         Boundary boundary =
-                Boundary.find(ids, id -> false, sample(i -> inRing(400)), null).orElseThrow();
+                Boundary.find(ids, id -> false, sample(i -> inRing(400)), List.of(), null).orElseThrow();
 
         assertThat(boundary.leavers()).hasSizeBetween(180, 220);
         assertThat(boundary.leavers())
@@ -89,16 +89,16 @@ class BoundaryTest {
     void sizesAreHalvedEvenWithoutLoad() {
         Map<Integer, Long> bytes = Map.of(0, 30L, 1, 10L, 2, 10L, 3, 10L);
 
-        assertThat(Boundary.find(ids(4), id -> false, List.of(), bytes)
+        assertThat(Boundary.find(ids(4), id -> false, List.of(), List.of(), bytes)
                         .orElseThrow()
                         .leavers())
                 .containsExactly(1, 2, 3);
-        assertThat(Boundary.find(ids(2), id -> false, List.of(), Map.of(0, 90L, 1, 10L)))
+        assertThat(Boundary.find(ids(2), id -> false, List.of(), List.of(), Map.of(0, 90L, 1, 10L)))
                 .isEmpty();
     }
 
     private static Optional<Boundary> find(int shares, IntPredicate isPinned, IntFunction<ShareUse> uses) {
-        return Boundary.find(ids(shares), isPinned, sample(uses), null);
+        return Boundary.find(ids(shares), isPinned, sample(uses), List.of(), null);
     }
 
     private static List<Integer> ids(int count) {

@@ -207,7 +207,7 @@ final class Site {
                         first.readOnly(),
                         releases,
                         first.revocations(),
-                        first.indexes()));
+                        first.indexes(), first.colocations()));
     }
 
     void saveDirectory(int id, Directory directory) throws IOException {

@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
@@ -87,6 +88,47 @@ class BusyGroupTest {
         writers.finish();
         operator.awaitStatus(ClusterStatus::settled);
         assertThat(List.of(groupOf(22), groupOf(23))).containsExactly(2, 1);
+    }
+
+    @Test
+    void aColocationLeavesWholeAndItsNewSharesFollow() {
+        Operator operator = begin();
+        var odd = new Colocation("odd", List.of("share*1", "share*3", "share*5", "share*7", "share*9"), 0);
+        var even = new Colocation("even", List.of("share*0", "share*2", "share*4", "share*6", "share*8"), 0);
+        List.of(even, odd).forEach(each -> story.await(operator.client().hawser().adminAsync("colocate", Json.write(each))));
+        Writers writers = writePairs(share -> share);
+        setBusy(100);
+
+        operator.awaitStatus(now -> !now.splits().isEmpty() && now.settled());
+        writers.finish();
+        story.await(operator.client().open(List.of("share" + SHARES, "share" + (SHARES + 1))));
+
+        assertThat(IntStream.range(0, SHARES + 2)).allMatch(share -> groupOf(share) == 1 + share % 2);
+    }
+
+    @Test
+    void sharesThatAreOpenedTogetherStayTogetherThoughNoCommitJoinsThem() {
+        Operator operator = begin();
+        for (int share = 0; share < SHARES / 2; share++) {
+            story.connect("share" + share, "share" + (share + SHARES / 2));
+        }
+        Writers writers = writePairs(share -> share);
+        setBusy(100);
+
+        operator.awaitStatus(now -> !now.splits().isEmpty() && now.settled());
+        writers.finish();
+
+        assertThat(IntStream.range(0, SHARES / 2)).allMatch(share -> groupOf(share) == groupOf(share + SHARES / 2));
+    }
+
+    @Test
+    void notThroughAColocation() {
+        Operator operator = begin();
+        story.await(operator.client().hawser().adminAsync("colocate", Json.write(new Colocation("port", List.of("*"), 0))));
+        writePairs(share -> share);
+        setBusy(100);
+
+        assertThat(awaitObstacle(operator)).contains("are colocated");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
@@ -60,7 +61,7 @@ class RequestsInEveryStateTest {
     private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old");
 
     private static final String ALL_BUT_STATUS =
-            "shares indexes revocations create-index drop-index revoke move drain undrain reopen grow merge call-off-merge"
+            "shares indexes revocations colocations create-index drop-index colocate drop-colocation revoke move drain undrain reopen grow merge call-off-merge"
                     + " start-read-only stop-read-only remove";
 
     private final Scenario story = new Scenario(3, 4, 2);
@@ -86,9 +87,11 @@ class RequestsInEveryStateTest {
         story.passMillis(3_000);
         assertThatNoStepOfARestoreIsTaken(state);
         Map<String, Object> commands = new LinkedHashMap<>();
-        List.of("status", "shares", "indexes", "revocations").forEach(name -> commands.put(name, Map.of()));
+        List.of("status", "shares", "indexes", "revocations", "colocations").forEach(name -> commands.put(name, Map.of()));
         commands.put("create-index", index("more"));
         commands.put("drop-index", index("numbers"));
+        commands.put("colocate", new Colocation("gates", List.of("gate/*"), 0));
+        commands.put("drop-colocation", Map.of("name", "gates"));
         commands.put("revoke", new Revocation(Revocation.Kind.SUBJECT, "clerk", 1, Integer.MAX_VALUE));
         commands.put("move", Order.forMove("old", 2));
         commands.put("drain", Order.forServer(4));

@@ -1,5 +1,8 @@
 package dev.hawser.server.directory.copy;
 
+import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.Shares;
+import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Versions;
@@ -22,6 +25,13 @@ import org.slf4j.LoggerFactory;
  * "HWDR" | format (4 bytes) | CRC-32C of the rest (4) | the directory
  * </pre>
  *
+ * <p>From version 11, each copy may have a second file with the changes since the first, its <em>base</em>, was written. The bases are
+ * written anew once the changes have cost as many bytes as they do.
+ *
+ * <pre>
+ * "HWDC" | format (4 bytes) | CRC-32C of the rest (4) | the base's CRC-32C (8) | the base's version (8) | an update
+ * </pre>
+ *
  * <p>The format is the cluster's version. It stands for the whole data folder, as this file is the first that a server reads. If this
  * release no longer writes that version, the format is the newest, so that no earlier release opens the folder.
  */
@@ -30,7 +40,12 @@ public final class DirectoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(DirectoryFile.class);
     private static final List<String> NAMES = List.of("directory.a", "directory.b");
     private static final String UNFINISHED = "directory.writing";
+    private static final String CHANGES = "-changes";
     private static final int MAGIC = 0x48574452;
+    private static final int CHANGES_MAGIC = 0x48574443;
+
+    /** An earlier release, which may open the folder until then, would overlook the changes. */
+    private static final int FIRST_FORMAT_WITH_CHANGES = 11;
 
     /** Every later format has only added to this one, so its files are read as they are. */
     private static final int OLDEST_FORMAT = 5;
@@ -44,6 +59,22 @@ public final class DirectoryFile {
     private int unlabelledFor;
 
     private int oldestLoadedFormat = Integer.MAX_VALUE;
+
+    /** The base that this has last written to both copies, if no save has failed since. */
+    private @Nullable Base base;
+
+    private long bytesSinceBase;
+
+    /** What changes need to know of their base. It holds on to none of its shares. */
+    private record Base(long cluster, Bookmark version, long revision, IdRanges deleted, int format, int checksum, int bytes) {
+        boolean leadsTo(Directory next) {
+            return next.cluster() == cluster
+                    && format == formatOf(next)
+                    && format >= FIRST_FORMAT_WITH_CHANGES
+                    && !next.history().hasForgotten(version.index())
+&& next.history().holds(version);
+        }
+    }
 
     public DirectoryFile(Disk disk) {
         this.disk = disk;
@@ -71,7 +102,7 @@ public final class DirectoryFile {
         Directory newest = null;
         List<String> present = disk.list();
         for (String name : NAMES) {
-            Directory found = present.contains(name) ? load(name, newestFormat) : null;
+            Directory found = present.contains(name) ? load(name, present.contains(name + CHANGES), newestFormat) : null;
             if (found != null && (newest == null || found.version() > newest.version())) {
                 newest = found;
             }
@@ -101,29 +132,88 @@ public final class DirectoryFile {
             unlabelledFor = 0;
         }
 
+        Base before = base;
+        base = null;
+        if (before != null && before.leadsTo(directory)) {
+            var body = new ByteWriter().writeLong(before.checksum).writeLong(before.version.index());
+            ByteBuffer changes = framed(
+                    CHANGES_MAGIC, directory, body.writeSlice(directory.encodeUpdate(before.revision, before.deleted)));
+            bytesSinceBase += changes.capacity();
+            if (bytesSinceBase <= before.bytes) {
+                writeBoth(CHANGES, changes);
+                base = before;
+                return;
+            }
+        }
         var body = new ByteWriter();
         directory.write(body);
+        ByteBuffer whole = framed(MAGIC, directory, body);
+        writeBoth("", whole);
+        for (String name : NAMES) {
+            disk.delete(name + CHANGES);
+        }
+        Shares shares = directory.shares();
+        base = new Base(
+                directory.cluster(),
+                directory.history().bookmark(),
+                shares.revision(),
+                shares.deleted(),
+                formatOf(directory),
+                whole.getInt(8),
+                whole.capacity());
+        bytesSinceBase = 0;
+    }
+
+    private static ByteBuffer framed(int magic, Directory directory, ByteWriter body) {
         ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + body.size());
-        bytes.putInt(MAGIC).putInt(formatOf(directory)).putInt(0).put(body.toArray());
-        bytes.putInt(8, checksum(bytes));
+        bytes.putInt(magic).putInt(formatOf(directory)).putInt(0).put(body.toArray());
+        return bytes.putInt(8, checksum(bytes));
+    }
+
+    private void writeBoth(String suffix, ByteBuffer bytes) throws IOException {
         for (String name : NAMES) {
             try (Disk.File file = disk.open(UNFINISHED)) {
                 file.write(0, bytes.rewind());
                 file.truncate(bytes.capacity());
                 file.sync();
             }
-            disk.rename(UNFINISHED, name);
+            disk.rename(UNFINISHED, name + suffix);
         }
         disk.syncFolder();
     }
 
-    private @Nullable Directory load(String name, int newestFormat) throws IOException {
+    /** A copy whose changes are damaged counts as damaged, since its base alone would go back on what was saved. */
+    private @Nullable Directory load(String name, boolean hasChanges, int newestFormat) throws IOException {
+        ByteBuffer bytes = read(name, MAGIC, newestFormat);
+        if (bytes == null) {
+            return null;
+        }
+        Directory whole = Directory.read(bodyOf(bytes));
+        oldestLoadedFormat = Math.min(oldestLoadedFormat, bytes.getInt(4));
+        if (!hasChanges) {
+            return whole;
+        }
+        ByteBuffer changes = read(name + CHANGES, CHANGES_MAGIC, newestFormat);
+        if (changes == null) {
+            return null;
+        }
+        ByteReader in = bodyOf(changes);
+        // A crash may have left those of an earlier base.
+        boolean fits = in.readLong() == bytes.getInt(8) && in.readLong() == whole.version();
+        return fits ? Directory.decodeUpdate(in.readSlice(), whole.shares()) : whole;
+    }
+
+    private static ByteReader bodyOf(ByteBuffer bytes) {
+        return new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES);
+    }
+
+    private @Nullable ByteBuffer read(String name, int magic, int newestFormat) throws IOException {
         ByteBuffer bytes;
         try (Disk.File file = disk.open(name)) {
             bytes = ByteBuffer.allocate((int) Math.min(file.size(), MAX_BYTES));
             file.read(0, bytes);
         }
-        if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != MAGIC || bytes.getInt(8) != checksum(bytes)) {
+        if (bytes.capacity() < HEADER_BYTES || bytes.getInt(0) != magic || bytes.getInt(8) != checksum(bytes)) {
             LOG.warn("The file {} is damaged, and will be written again", name);
             return null;
         }
@@ -139,9 +229,7 @@ public final class DirectoryFile {
                                     newestFormat,
                                     format > newestFormat ? "" : ", and carry the data over by backup and restore"));
         }
-        Directory read = Directory.read(new ByteReader(bytes.array(), HEADER_BYTES, bytes.capacity() - HEADER_BYTES));
-        oldestLoadedFormat = Math.min(oldestLoadedFormat, format);
-        return read;
+        return bytes;
     }
 
     private static int formatOf(Directory directory) {

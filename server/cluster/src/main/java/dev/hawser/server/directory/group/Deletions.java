@@ -331,7 +331,7 @@ public final class Deletions {
     }
 
     private void learn(Directory directory) {
-        unfinished = directory.shares().stream().filter(ShareEntry::deleting).toList();
+        unfinished = directory.shares().deleting();
         waiters.removeIf(waiter -> {
             boolean done = directory.shares().get(waiter.share.id()) == null;
             if (done) {

@@ -2,6 +2,11 @@ package dev.hawser.server.directory.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.directory.Releases;
+import dev.hawser.server.directory.DirectoryState;
+import dev.hawser.server.directory.Command;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
@@ -31,6 +36,73 @@ class DirectoryFileTest {
             assertThat(sameFile).hasBinaryContent(before);
             assertThat(Files.readAllBytes(folder.resolve("directory.a"))).isNotEqualTo(before);
         }
+    }
+
+    @Test
+    void aChangeAmongManySharesWritesLittleAndEveryVersionIsReadBack(@TempDir Path folder) throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            var file = new DirectoryFile(disk);
+            DirectoryState state = withShares(DIRECTORY, 5_000);
+            file.save(state.directory());
+            int wholeSaves = 0;
+
+            for (int id = 1; id <= 200; id += 2) {
+                byte[] before = Files.readAllBytes(folder.resolve("directory.a"));
+                state = new Command.FinishDelete(id).applyTo(new Command.BeginDelete(id).applyTo(state));
+                state = new Command.CreateShares(List.of("call/" + id), List.of()).applyTo(state);
+                file.save(state.directory());
+
+                wholeSaves += Arrays.equals(before, Files.readAllBytes(folder.resolve("directory.a"))) ? 0 : 1;
+                assertHolds(disk, state.directory());
+            }
+            assertThat(wholeSaves).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void damagedOrOutdatedChangesNeverTakeTheDirectoryBack(@TempDir Path folder) throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            var file = new DirectoryFile(disk);
+            file.save(withShares(DIRECTORY, 100).directory());
+            Directory next = withShares(withShares(DIRECTORY, 100).directory(), 101).directory();
+            file.save(next);
+            byte[] changes = Files.readAllBytes(folder.resolve("directory.a-changes"));
+
+            Files.write(folder.resolve("directory.a-changes"), Arrays.copyOf(changes, changes.length - 1));
+            assertHolds(disk, next);
+            Files.write(folder.resolve("directory.b-changes"), new byte[0]);
+            assertThat(file.load()).isNull();
+
+            Directory last = withShares(next, 102).directory();
+            new DirectoryFile(disk).save(last);
+            assertHolds(disk, last);
+            Files.write(folder.resolve("directory.a-changes"), changes);
+            Files.write(folder.resolve("directory.b-changes"), changes);
+            assertHolds(disk, last);
+        }
+    }
+
+    @Test
+    void whileTheReleaseBeforeMayOpenTheFolderEverySaveIsWhole(@TempDir Path folder) throws IOException {
+        try (FileDisk disk = FileDisk.lock(folder)) {
+            var file = new DirectoryFile(disk);
+            Directory old = withShares(DIRECTORY.with(new Releases(10, List.of(), 0)), 100).directory();
+
+            file.save(old);
+            file.save(withShares(old, 101).directory());
+
+            assertThat(disk.list()).noneMatch(name -> name.endsWith("changes"));
+        }
+    }
+
+    private static DirectoryState withShares(Directory directory, int count) {
+        List<String> names = IntStream.range(0, count).mapToObj(number -> "yard/" + number).toList();
+        return new Command.CreateShares(names, List.of()).applyTo(new DirectoryState(directory, 0));
+    }
+
+    private static void assertHolds(FileDisk disk, Directory expected) throws IOException {
+        Directory loaded = Objects.requireNonNull(new DirectoryFile(disk).load());
+        assertThat(loaded.encodeUpdate(0).array()).isEqualTo(expected.encodeUpdate(0).array());
     }
 
     @Test

@@ -49,6 +49,8 @@ import java.util.stream.Stream;
 /** The sessions of one loop, and all that they have under way. Its methods must be called on that loop. */
 public final class Lane {
     private static final int SPARE_WRITERS = 64;
+    private static final int SAMPLED_SESSIONS = 256;
+    private static final int MOST_SAMPLED_SHARES = 64;
     private static final int MAX_REQUESTS = 32_768;
     private static final int MAX_REQUESTS_PER_SESSION = 16_384;
     private static final int OLD_COPIES_TICKS = 2;
@@ -202,6 +204,20 @@ public final class Lane {
                 GatewayReport.slowestOf(subscribers),
                 List.of(),
                 services.ended().report(services.catalog().revocations()));
+    }
+
+    /** Returns the ids of the shares of each of some sessions. One that has very many would span any boundary, and is left out. */
+    public List<List<Integer>> sampleOpenedTogether() {
+        List<List<Integer>> sample = new ArrayList<>();
+        for (Connection connection : connections.values()) {
+            Session session = connection.session();
+            if (session != null
+                    && session.frames().shares().count() <= MOST_SAMPLED_SHARES
+                    && loop.random().nextInt(connections.size()) < SAMPLED_SESSIONS) {
+                sample.add(session.frames().shares().all().stream().map(share -> share.entry().id()).toList());
+            }
+        }
+        return sample;
     }
 
     private void take(int server, ToLane message) {

@@ -54,7 +54,7 @@ final class MoveOrders {
     List<ShareEntry> pursue(Shares shares) {
         int group = context.group();
         if (shares != agreed) {
-            missed = shares.stream().filter(this::lacksLastMove).toList();
+            missed = shares.moved().filter(this::lacksLastMove).toList();
             agreed = missed.isEmpty() ? shares : null;
         }
         lost = lost.stream().filter(missed::contains).toList();
