@@ -1,8 +1,8 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Problem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -58,7 +58,8 @@ public record Colocations(List<Colocation> all) {
         for (Colocation each : all) {
             int home = homeOf(each, directory.layout());
             List<ShareEntry> members = membersOf(each, directory.shares());
-            long elsewhere = members.stream().filter(share -> share.group() != home).count();
+            long elsewhere =
+                    members.stream().filter(share -> share.group() != home).count();
             items.add(new Item(each.name(), each.patterns(), home, members.size(), (int) elsewhere));
         }
         return new Listing(items);
@@ -83,9 +84,12 @@ public record Colocations(List<Colocation> all) {
         List<ShareEntry> covered = wanted.coveredIn(directory.shares());
         for (ShareEntry share : covered) {
             Colocation other = of(share.name());
-            // Names that were created later may match both, so the patterns that it already has are not held against it.
+            // Names that were created later may match both, so the patterns that it already has are not held against
+            // it.
             if (other != null && !other.equals(namesake) && (namesake == null || !namesake.covers(share.name()))) {
-                throw new Refusal(Problem.Code.INVALID, "'%s' already belongs to the colocation '%s'".formatted(share.name(), other.name()));
+                throw new Refusal(
+                        Problem.Code.INVALID,
+                        "'%s' already belongs to the colocation '%s'".formatted(share.name(), other.name()));
             }
         }
         int group = wanted.group();

@@ -376,9 +376,12 @@ public sealed interface Command extends Message {
             Refusal.unless(layout.dataGroups().containsAll(List.of(from, to)), "the groups have changed meanwhile");
             var split = new Splits.Split(from, to, shares.size(), reason);
             Directory directory = state.directory();
-            Colocations following = directory.colocations().following(
-                    directory.shares().stream().filter(share -> shares.contains(share.id())), from, to, layout);
-            return state.with(directory.with(following).with(layout.with(layout.splits().beginning(split, shares))));
+            Colocations following = directory
+                    .colocations()
+                    .following(
+                            directory.shares().stream().filter(share -> shares.contains(share.id())), from, to, layout);
+            return state.with(
+                    directory.with(following).with(layout.with(layout.splits().beginning(split, shares))));
         }
     }
 
@@ -490,7 +493,8 @@ public sealed interface Command extends Message {
     record DropColocation(String name) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.with(state.directory().with(state.directory().colocations().without(name)));
+            return state.with(
+                    state.directory().with(state.directory().colocations().without(name)));
         }
     }
 

@@ -1,11 +1,11 @@
 package dev.hawser.server.directory;
 
-import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.server.shares.IdRanges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public record Directory(
         ReadOnly readOnly,
         Releases releases,
         Revocations revocations,
-        Indexes indexes, Colocations colocations) {
+        Indexes indexes,
+        Colocations colocations) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -55,7 +56,8 @@ public record Directory(
                 ReadOnly.NEVER,
                 new Releases(Versions.CLUSTER.newest(), List.of(), 0),
                 Revocations.NONE,
-                Indexes.NONE, Colocations.NONE);
+                Indexes.NONE,
+                Colocations.NONE);
     }
 
     /**
@@ -97,7 +99,18 @@ public record Directory(
 
     Directory with(History next) {
         return new Directory(
-                cluster, secret, placement, next, provenance, layout, shares, readOnly, releases, revocations, indexes, colocations);
+                cluster,
+                secret,
+                placement,
+                next,
+                provenance,
+                layout,
+                shares,
+                readOnly,
+                releases,
+                revocations,
+                indexes,
+                colocations);
     }
 
     Directory with(Provenance next) {
@@ -114,7 +127,8 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes, colocations);
+                        indexes,
+                        colocations);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -138,7 +152,8 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes, colocations);
+                        indexes,
+                        colocations);
     }
 
     Directory with(Shares next) {
@@ -155,7 +170,8 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes, colocations);
+                        indexes,
+                        colocations);
     }
 
     Directory with(Indexes next) {
@@ -169,12 +185,27 @@ public record Directory(
                 shares,
                 readOnly,
                 releases,
-                revocations, next, colocations);
+                revocations,
+                next,
+                colocations);
     }
 
     Directory with(Colocations next) {
-        return next.equals(colocations) ? this : new Directory(
-                cluster, secret, placement, history.next(), provenance, layout, shares, readOnly, releases, revocations, indexes, next);
+        return next.equals(colocations)
+                ? this
+                : new Directory(
+                        cluster,
+                        secret,
+                        placement,
+                        history.next(),
+                        provenance,
+                        layout,
+                        shares,
+                        readOnly,
+                        releases,
+                        revocations,
+                        indexes,
+                        next);
     }
 
     Directory with(ReadOnly next) {
@@ -189,7 +220,8 @@ public record Directory(
                 next,
                 releases,
                 revocations,
-                indexes, colocations);
+                indexes,
+                colocations);
     }
 
     public Directory with(Releases next) {
@@ -204,7 +236,8 @@ public record Directory(
                 readOnly,
                 next,
                 revocations,
-                indexes, colocations);
+                indexes,
+                colocations);
     }
 
     Directory with(Revocations next) {
@@ -219,7 +252,8 @@ public record Directory(
                 readOnly,
                 releases,
                 next,
-                indexes, colocations);
+                indexes,
+                colocations);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
@@ -299,7 +333,8 @@ public record Directory(
                         readOnly,
                         releases,
                         revocations,
-                        indexes, colocations);
+                        indexes,
+                        colocations);
     }
 
     public void write(ByteWriter out) {

@@ -175,7 +175,8 @@ public final class OfflineDirectory implements SealedLog.Player {
                 // A group may enforce an index whose order the directory has lost.
                 new Indexes(
                         Math.max(startTime, before.indexes().orderedAt()),
-                        before.indexes().all()), before.colocations());
+                        before.indexes().all()),
+                before.colocations());
         return new DirectoryState(
                 directory,
                 closedShares == null ? old.fencedThrough() : startTime,

@@ -1,7 +1,7 @@
 package dev.hawser.server.directory;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +28,7 @@ final class ShareRows {
                     List.copyOf(rows),
                     rows.stream().mapToLong(Row::revision).max().orElseThrow(),
                     rows.stream().anyMatch(row -> row.share.isMoving()),
-rows.stream().anyMatch(row -> row.share.moves() > 0),
+                    rows.stream().anyMatch(row -> row.share.moves() > 0),
                     rows.stream().anyMatch(row -> row.share.deleting()));
         }
 
@@ -62,7 +62,10 @@ rows.stream().anyMatch(row -> row.share.moves() > 0),
     }
 
     List<ShareEntry> moving() {
-        return rowsOf(Run::hasMoving).map(Row::share).filter(ShareEntry::isMoving).toList();
+        return rowsOf(Run::hasMoving)
+                .map(Row::share)
+                .filter(ShareEntry::isMoving)
+                .toList();
     }
 
     Stream<ShareEntry> moved() {
@@ -70,7 +73,10 @@ rows.stream().anyMatch(row -> row.share.moves() > 0),
     }
 
     List<ShareEntry> deleting() {
-        return rowsOf(Run::hasDeleting).map(Row::share).filter(ShareEntry::deleting).toList();
+        return rowsOf(Run::hasDeleting)
+                .map(Row::share)
+                .filter(ShareEntry::deleting)
+                .toList();
     }
 
     /** Returns those that exist among the ids from the first up to the last. */
@@ -114,7 +120,10 @@ rows.stream().anyMatch(row -> row.share.moves() > 0),
     private static void append(List<Run> list, Run run) {
         int last = list.size() - 1;
         if (last >= 0 && list.get(last).rows.size() + run.rows.size() <= RUN_ROWS) {
-            list.set(last, Run.of(Stream.concat(list.get(last).rows.stream(), run.rows.stream()).toList()));
+            list.set(
+                    last,
+                    Run.of(Stream.concat(list.get(last).rows.stream(), run.rows.stream())
+                            .toList()));
         } else {
             list.add(run);
         }

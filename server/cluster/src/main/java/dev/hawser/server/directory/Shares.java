@@ -1,9 +1,5 @@
 package dev.hawser.server.directory;
 
-import java.util.function.ToIntFunction;
-import java.util.HashMap;
-import java.util.Map;
-import dev.hawser.server.directory.ShareRows.Row;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.keys.Cursor;
@@ -11,13 +7,16 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.server.directory.ShareRows.Row;
 import dev.hawser.server.shares.IdRanges;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * changed it, so a copy that is behind needs only those entries and the ids that are gone.
  */
 public final class Shares {
-    public static final Shares NONE = new Shares(0, IdRanges.NONE, ShareRows.NONE, Map.of(), Tree.empty(), Tree.empty(), 0);
+    public static final Shares NONE =
+            new Shares(0, IdRanges.NONE, ShareRows.NONE, Map.of(), Tree.empty(), Tree.empty(), 0);
 
     /** The most shares that a cluster can have at once. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
@@ -65,14 +65,14 @@ public final class Shares {
             long revision,
             IdRanges deleted,
             ShareRows rows,
-Map<Integer, Integer> countsByGroup,
+            Map<Integer, Integer> countsByGroup,
             Tree<ShareEntry> byName,
             Tree<ShareEntry> byNaturalKey,
             long heapBytes) {
         this.revision = revision;
         this.deleted = deleted;
         this.rows = rows;
-this.countsByGroup = countsByGroup;
+        this.countsByGroup = countsByGroup;
         this.byName = byName;
         this.byNaturalKey = byNaturalKey;
         this.heapBytes = heapBytes;
@@ -335,7 +335,8 @@ this.countsByGroup = countsByGroup;
         Map<Integer, Integer> counts = new HashMap<>(countsByGroup);
         IdRanges gone = nextDeleted.minus(deleted);
         List<ShareEntry> removed = gone.flatMap(rows::between).toList();
-        List<Row> kept = changed.stream().filter(row -> !gone.contains(row.share().id())).toList();
+        List<Row> kept =
+                changed.stream().filter(row -> !gone.contains(row.share().id())).toList();
         long nextBytes = heapBytes;
         // Old names go first, as an update may bring a later share of the same name.
         for (ShareEntry share : removed) {
@@ -361,6 +362,12 @@ this.countsByGroup = countsByGroup;
             naturalKeys.put(naturalKey, share);
         }
         return new Shares(
-                nextRevision, nextDeleted, rows.changed(removed, kept), counts, names.freeze(), naturalKeys.freeze(), nextBytes);
+                nextRevision,
+                nextDeleted,
+                rows.changed(removed, kept),
+                counts,
+                names.freeze(),
+                naturalKeys.freeze(),
+                nextBytes);
     }
 }

@@ -1,12 +1,12 @@
 package dev.hawser.server.shares;
 
-import java.util.function.BiFunction;
-import java.util.stream.Stream;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

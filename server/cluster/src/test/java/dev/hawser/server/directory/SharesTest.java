@@ -2,9 +2,9 @@ package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.server.shares.IdRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package dev.hawser.server.directory.copy;
 
-import dev.hawser.kernel.wire.Bookmark;
-import dev.hawser.server.directory.Shares;
-import dev.hawser.server.shares.IdRanges;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.Shares;
+import dev.hawser.server.shares.IdRanges;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -66,13 +66,14 @@ public final class DirectoryFile {
     private long bytesSinceBase;
 
     /** What changes need to know of their base. It holds on to none of its shares. */
-    private record Base(long cluster, Bookmark version, long revision, IdRanges deleted, int format, int checksum, int bytes) {
+    private record Base(
+            long cluster, Bookmark version, long revision, IdRanges deleted, int format, int checksum, int bytes) {
         boolean leadsTo(Directory next) {
             return next.cluster() == cluster
                     && format == formatOf(next)
                     && format >= FIRST_FORMAT_WITH_CHANGES
                     && !next.history().hasForgotten(version.index())
-&& next.history().holds(version);
+                    && next.history().holds(version);
         }
     }
 
@@ -102,7 +103,8 @@ public final class DirectoryFile {
         Directory newest = null;
         List<String> present = disk.list();
         for (String name : NAMES) {
-            Directory found = present.contains(name) ? load(name, present.contains(name + CHANGES), newestFormat) : null;
+            Directory found =
+                    present.contains(name) ? load(name, present.contains(name + CHANGES), newestFormat) : null;
             if (found != null && (newest == null || found.version() > newest.version())) {
                 newest = found;
             }

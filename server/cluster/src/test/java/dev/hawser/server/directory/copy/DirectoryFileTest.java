@@ -2,20 +2,20 @@ package dev.hawser.server.directory.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Releases;
-import dev.hawser.server.directory.DirectoryState;
-import dev.hawser.server.directory.Command;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import dev.hawser.replication.world.FileDisk;
+import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.Member;
+import dev.hawser.server.directory.Releases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -64,7 +64,8 @@ class DirectoryFileTest {
         try (FileDisk disk = FileDisk.lock(folder)) {
             var file = new DirectoryFile(disk);
             file.save(withShares(DIRECTORY, 100).directory());
-            Directory next = withShares(withShares(DIRECTORY, 100).directory(), 101).directory();
+            Directory next =
+                    withShares(withShares(DIRECTORY, 100).directory(), 101).directory();
             file.save(next);
             byte[] changes = Files.readAllBytes(folder.resolve("directory.a-changes"));
 
@@ -86,7 +87,8 @@ class DirectoryFileTest {
     void whileTheReleaseBeforeMayOpenTheFolderEverySaveIsWhole(@TempDir Path folder) throws IOException {
         try (FileDisk disk = FileDisk.lock(folder)) {
             var file = new DirectoryFile(disk);
-            Directory old = withShares(DIRECTORY.with(new Releases(10, List.of(), 0)), 100).directory();
+            Directory old = withShares(DIRECTORY.with(new Releases(10, List.of(), 0)), 100)
+                    .directory();
 
             file.save(old);
             file.save(withShares(old, 101).directory());
@@ -96,13 +98,15 @@ class DirectoryFileTest {
     }
 
     private static DirectoryState withShares(Directory directory, int count) {
-        List<String> names = IntStream.range(0, count).mapToObj(number -> "yard/" + number).toList();
+        List<String> names =
+                IntStream.range(0, count).mapToObj(number -> "yard/" + number).toList();
         return new Command.CreateShares(names, List.of()).applyTo(new DirectoryState(directory, 0));
     }
 
     private static void assertHolds(FileDisk disk, Directory expected) throws IOException {
         Directory loaded = Objects.requireNonNull(new DirectoryFile(disk).load());
-        assertThat(loaded.encodeUpdate(0).array()).isEqualTo(expected.encodeUpdate(0).array());
+        assertThat(loaded.encodeUpdate(0).array())
+                .isEqualTo(expected.encodeUpdate(0).array());
     }
 
     @Test
