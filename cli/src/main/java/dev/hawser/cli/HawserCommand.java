@@ -1,8 +1,8 @@
 package dev.hawser.cli;
 
-import dev.hawser.cli.admin.ColocateCommand;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
+import dev.hawser.cli.admin.ColocateCommand;
 import dev.hawser.cli.admin.ConsumersCommand;
 import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;

@@ -707,20 +707,27 @@ class BackupTest {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(3))) {
             Hawser hawser = cluster.connect();
             for (String port : List.of("north", "south")) {
-                for (Share share : hawser.create(areas.stream().map(area -> port + area).toList())) {
+                for (Share share :
+                        hawser.create(areas.stream().map(area -> port + area).toList())) {
                     hawser.run(tx -> share.map("plans", byte[].class).put(tx, "plan", new byte[500_000]));
                 }
-                assertThat(hawser("colocate", "set", "-c", cluster.addresses(), port, port + "/*", "--group", 3).succeeded())
+                assertThat(hawser("colocate", "set", "-c", cluster.addresses(), port, port + "/*", "--group", 3)
+                                .succeeded())
                         .contains("belong in group 3", "are together");
             }
-            hawser("colocate", "set", "-c", cluster.addresses(), "gone", "gone/*").succeeded();
+            hawser("colocate", "set", "-c", cluster.addresses(), "gone", "gone/*")
+                    .succeeded();
             hawser("colocate", "drop", "-c", cluster.addresses(), "gone").succeeded();
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
-        try (var restored = TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(2).forRestore())) {
+        try (var restored =
+                TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(2).forRestore())) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
-            assertThat(hawser("colocate", "list", "-c", restored.addresses()).succeeded().lines().skip(1))
+            assertThat(hawser("colocate", "list", "-c", restored.addresses())
+                            .succeeded()
+                            .lines()
+                            .skip(1))
                     .map(line -> line.replaceAll(" +", " "))
                     .containsExactly("north 1 3 0 north/*", "south 2 3 0 south/*");
         }

@@ -5,7 +5,6 @@ import static dev.hawser.cli.Ran.restoreAndReopen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.server.directory.Colocation;
 import dev.hawser.Feed;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
@@ -20,6 +19,7 @@ import dev.hawser.cli.transfer.Filling;
 import dev.hawser.client.HawserClient;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;

@@ -1,6 +1,5 @@
 package dev.hawser.cli.admin;
 
-import java.util.Objects;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.admin.ClusterStatus;
@@ -8,6 +7,7 @@ import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Colocations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,7 +29,11 @@ public final class ColocateCommand {
         @Parameters(index = "0", paramLabel = "NAME", description = "What to call them, such as north.")
         private String name = "";
 
-        @Parameters(index = "1..*", arity = "1..*", paramLabel = "PATTERN", description = "The shares, such as 'north/*'.")
+        @Parameters(
+                index = "1..*",
+                arity = "1..*",
+                paramLabel = "PATTERN",
+                description = "The shares, such as 'north/*'.")
         private List<String> patterns = new ArrayList<>();
 
         @Option(
@@ -70,7 +74,10 @@ public final class ColocateCommand {
                 var table = new Table("NAME", "GROUP", "SHARES", "ELSEWHERE", "PATTERNS");
                 items.forEach(item -> table.add(
                         item.name(), item.group(), item.shares(), item.elsewhere(), String.join(" ", item.patterns())));
-                out().println(items.isEmpty() ? "There are no colocations." : table.toString().strip());
+                out().println(
+                                items.isEmpty()
+                                        ? "There are no colocations."
+                                        : table.toString().strip());
             }
             return 0;
         }
@@ -87,7 +94,8 @@ public final class ColocateCommand {
         @Override
         public Integer call() {
             try (var operator = new Operator(cluster)) {
-                out().println("Ordered: " + operator.order("drop-colocation", new Colocation(name, List.of(), 0)) + ".");
+                out().println("Ordered: " + operator.order("drop-colocation", new Colocation(name, List.of(), 0))
+                        + ".");
             }
             return 0;
         }

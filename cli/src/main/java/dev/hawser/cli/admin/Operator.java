@@ -1,7 +1,5 @@
 package dev.hawser.cli.admin;
 
-import dev.hawser.server.directory.Colocations;
-import java.util.List;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.ConnectOptions;
@@ -10,8 +8,10 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Revocations;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -73,7 +73,8 @@ public final class Operator implements AutoCloseable {
     }
 
     List<Colocations.Item> colocations() {
-        return Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations();
+        return Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class)
+                .colocations();
     }
 
     Revocations revocations() {

@@ -1,8 +1,8 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
@@ -151,11 +151,13 @@ record BackupFolder(Path path) {
     Latest latest() throws IOException {
         int base = bases().last();
         Manifest manifest = manifest(base);
-        var latest = new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations()));
+        var latest =
+                new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations()));
         readLogs(base, next -> {
             latest.updateAndGet(before -> new Latest(
                     Objects.requireNonNullElse(next.revocations(), before.revocations),
-                    Objects.requireNonNullElse(next.consumers(), before.consumers), Objects.requireNonNullElse(next.colocations(), before.colocations)));
+                    Objects.requireNonNullElse(next.consumers(), before.consumers),
+                    Objects.requireNonNullElse(next.colocations(), before.colocations)));
             return true;
         });
         return Objects.requireNonNull(latest.get());

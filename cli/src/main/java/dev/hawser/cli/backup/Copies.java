@@ -1,9 +1,7 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.HawserException;
-import dev.hawser.server.directory.Colocation;
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
+import dev.hawser.HawserException;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.RollingCopy;
@@ -14,6 +12,8 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.HistoryStatus;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
@@ -83,7 +83,8 @@ public final class Copies {
                 watch.indexes(),
                 revocationsIn(hawser),
                 copy.reached(),
-                consumersIn(hawser), colocationsIn(hawser),
+                consumersIn(hawser),
+                colocationsIn(hawser),
                 path);
     }
 
@@ -95,7 +96,8 @@ public final class Copies {
             List<IndexDefinition> indexes,
             Revocations revocations,
             HistoryPosition witness,
-            List<ConsumerEntry> consumers, Colocations colocations,
+            List<ConsumerEntry> consumers,
+            Colocations colocations,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -115,7 +117,8 @@ public final class Copies {
                 indexes,
                 revocations,
                 witness,
-consumers, colocations);
+                consumers,
+                colocations);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
@@ -131,9 +134,10 @@ consumers, colocations);
     /** Returns them without their groups, which mean nothing in another cluster. */
     static Colocations colocationsIn(Hawser hawser) {
         try {
-            return new Colocations(Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
-                    .map(item -> new Colocation(item.name(), item.patterns(), 0))
-                    .toList());
+            return new Colocations(
+                    Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
+                            .map(item -> new Colocation(item.name(), item.patterns(), 0))
+                            .toList());
         } catch (HawserException refused) {
             if (!String.valueOf(refused.getMessage()).contains("knows no such command")) {
                 throw refused;

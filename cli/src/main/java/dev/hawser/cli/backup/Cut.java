@@ -1,6 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Snapshot;
@@ -14,6 +13,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
@@ -54,7 +54,8 @@ public final class Cut {
             List<ShareCopy> copies,
             List<IndexDefinition> indexes,
             Revocations revocations,
-            List<ConsumerEntry> consumers, Colocations colocations) {
+            List<ConsumerEntry> consumers,
+            Colocations colocations) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -66,7 +67,8 @@ public final class Cut {
                 history,
                 indexes,
                 revocations,
-consumers, colocations);
+                consumers,
+                colocations);
     }
 
     /**
@@ -163,7 +165,13 @@ consumers, colocations);
                                 || !foundClosed.contains(ListedShare.qualifiedName(copy.name(), copy.generation())))
                         .toList();
                 return new Cut(
-                        history, snapshot.time(), kept, indexes.indexes(), Copies.revocationsIn(hawser), consumers, Copies.colocationsIn(hawser));
+                        history,
+                        snapshot.time(),
+                        kept,
+                        indexes.indexes(),
+                        Copies.revocationsIn(hawser),
+                        consumers,
+                        Copies.colocationsIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

@@ -1,6 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Increment;
@@ -8,6 +7,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.util.List;
@@ -72,7 +72,8 @@ final class DirectoryWatch {
                 hasChanged ? indexes : List.of(),
                 changedRevocations(),
                 isChronicleDue ? nextChronicle() : Chronicle.NONE,
-changedColocations(), changedConsumers());
+                changedColocations(),
+                changedConsumers());
     }
 
     private @Nullable Revocations changedRevocations() {

@@ -1,11 +1,11 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.util.List;
@@ -26,7 +26,7 @@ record LoggedIncrement(
         List<IndexDefinition> indexes,
         @Nullable Revocations revocations,
         Chronicle chronicle,
-@Nullable Colocations colocations,
+        @Nullable Colocations colocations,
         @Nullable List<ConsumerEntry> consumers) {
     void write(ByteWriter out) {
         increment.write(out);
@@ -37,10 +37,10 @@ record LoggedIncrement(
             revocations.write(out);
         }
         chronicle.write(out);
-out.writeBoolean(colocations != null);
-if (colocations != null) {
-colocations.write(out);
-}
+        out.writeBoolean(colocations != null);
+        if (colocations != null) {
+            colocations.write(out);
+        }
         if (consumers != null) {
             out.writeList(consumers, ConsumerEntry::write);
         }
@@ -53,7 +53,7 @@ colocations.write(out);
                 in.readList(IndexDefinition::read),
                 format >= 4 && in.readBoolean() ? Revocations.read(in) : null,
                 format >= 4 ? Chronicle.read(in) : Chronicle.NONE,
-format >= 5 && in.readBoolean() ? Colocations.read(in) : null,
+                format >= 5 && in.readBoolean() ? Colocations.read(in) : null,
                 format >= 4 && in.hasMore() ? in.readList(ConsumerEntry::read) : null);
     }
 }

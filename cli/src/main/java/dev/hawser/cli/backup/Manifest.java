@@ -1,10 +1,10 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.time.Instant;
@@ -36,7 +36,8 @@ public record Manifest(
         List<IndexDefinition> indexes,
         Revocations revocations,
         HistoryPosition witness,
-        List<ConsumerEntry> consumers, Colocations colocations) {
+        List<ConsumerEntry> consumers,
+        Colocations colocations) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -48,7 +49,8 @@ public record Manifest(
             long history,
             List<IndexDefinition> indexes,
             Revocations revocations,
-            List<ConsumerEntry> consumers, Colocations colocations) {
+            List<ConsumerEntry> consumers,
+            Colocations colocations) {
         this(
                 id,
                 time,
@@ -61,7 +63,8 @@ public record Manifest(
                 indexes,
                 revocations,
                 HistoryPosition.START,
-                consumers, colocations);
+                consumers,
+                colocations);
     }
 
     void write(ByteWriter out) {
@@ -92,7 +95,17 @@ public record Manifest(
         ByteReader.require(generations.size() == shares.size(), "a share has no generation");
         return format < 3
                 ? new Manifest(
-                        id, time, takenAt, shares, objects, generations, 0, List.of(), Revocations.NONE, List.of(), Colocations.NONE)
+                        id,
+                        time,
+                        takenAt,
+                        shares,
+                        objects,
+                        generations,
+                        0,
+                        List.of(),
+                        Revocations.NONE,
+                        List.of(),
+                        Colocations.NONE)
                 : new Manifest(
                         id,
                         time,
@@ -105,6 +118,7 @@ public record Manifest(
                         in.readList(IndexDefinition::read),
                         format < 4 ? Revocations.NONE : Revocations.read(in),
                         in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START,
-                        in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(), format < 5 ? Colocations.NONE : Colocations.read(in));
+                        in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(),
+                        format < 5 ? Colocations.NONE : Colocations.read(in));
     }
 }

@@ -104,7 +104,9 @@ final class Placement {
 
     private void move(List<Placed> plan, Map<String, Integer> groups) {
         Map<String, Integer> wanted = new TreeMap<>(groups);
-        plan.stream().filter(move -> manifest.colocations().of(move.name()) == null).forEach(move -> wanted.put(move.name(), move.group()));
+        plan.stream()
+                .filter(move -> manifest.colocations().of(move.name()) == null)
+                .forEach(move -> wanted.put(move.name(), move.group()));
         for (PinnedShares together : pinned) {
             int home = together.isMovable()
                     ? wanted.getOrDefault(nameOf(together.anchors().get(0)), Merges.SURVIVOR)

@@ -227,7 +227,8 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                     inventory.indexes(),
                     latest.revocations(),
                     end.position(),
-                    latest.consumers(), latest.colocations(),
+                    latest.consumers(),
+                    latest.colocations(),
                     path);
         }
     }

@@ -1,7 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocation;
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.cli.admin.IndexCommand;
@@ -20,6 +18,8 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.RestoreStep;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Revocation;

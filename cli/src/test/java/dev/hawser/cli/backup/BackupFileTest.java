@@ -2,10 +2,10 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +56,8 @@ class BackupFileTest {
                     0,
                     List.of(),
                     Revocations.NONE,
-                    List.of(), Colocations.NONE)::write);
+                    List.of(),
+                    Colocations.NONE)::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

@@ -2,9 +2,9 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Colocation;
 import dev.hawser.replication.log.Position;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.DirectoryState;

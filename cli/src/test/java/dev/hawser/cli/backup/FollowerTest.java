@@ -3,7 +3,6 @@ package dev.hawser.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.FeedConsumer;
 import dev.hawser.Hawser;
 import dev.hawser.client.HawserClient;

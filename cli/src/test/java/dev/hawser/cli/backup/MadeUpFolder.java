@@ -1,6 +1,5 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.client.backup.Spool;
@@ -15,6 +14,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
@@ -44,7 +44,8 @@ record MadeUpFolder(BackupFolder files) {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
-                    List.of(), Colocations.NONE,
+                    List.of(),
+                    Colocations.NONE,
                     files.base(number));
         }
     }

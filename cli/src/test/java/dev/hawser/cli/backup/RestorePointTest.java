@@ -2,7 +2,6 @@ package dev.hawser.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Colocations;
 import dev.hawser.cli.backup.RestorePoint.Exactness;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.backup.Increment;
@@ -12,6 +11,7 @@ import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +56,8 @@ class RestorePointTest {
                     List.of(),
                     Revocations.NONE,
                     HistoryPosition.START,
-                    List.of(), Colocations.NONE,
+                    List.of(),
+                    Colocations.NONE,
                     folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.

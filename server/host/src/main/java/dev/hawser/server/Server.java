@@ -1,6 +1,5 @@
 package dev.hawser.server;
 
-import dev.hawser.server.placement.Gatherer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
@@ -39,6 +38,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ReplicasMesh;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.Control;
+import dev.hawser.server.placement.Gatherer;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.LocalReplicas;
 import dev.hawser.server.placement.Merger;
@@ -175,7 +175,7 @@ public final class Server {
         roundTrips = new RoundTrips(control, courier, stalls);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
-gatherer = new Gatherer(control);
+        gatherer = new Gatherer(control);
         strays = new Strays(control);
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
@@ -385,7 +385,8 @@ gatherer = new Gatherer(control);
         if (shutdown.isHalting()) {
             return;
         }
-        var mailbox = new ServerMailbox(loop,
+        var mailbox = new ServerMailbox(
+                loop,
                 paths,
                 courier,
                 control.slowLeaders(),
@@ -399,7 +400,9 @@ gatherer = new Gatherer(control);
                 revocations,
                 this::onDirectoryLost,
                 timekeeper,
-                storeChanges, splitter, gateway);
+                storeChanges,
+                splitter,
+                gateway);
         courier.open(Mailbox.Kind.SERVER, 0, ToServer::read, mailbox);
         control.copy().onSaved(directory -> reconcile());
         if (saved != null) {
@@ -432,7 +435,7 @@ gatherer = new Gatherer(control);
             placer.tick(replicas.leadsDirectory());
             storeChanges.tick(replicas.leadsDirectory());
             merger.tick(replicas.leadsDirectory());
-gatherer.tick(replicas.leadsDirectory());
+            gatherer.tick(replicas.leadsDirectory());
             strays.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
             keepingUp.tick(replicas.statuses());

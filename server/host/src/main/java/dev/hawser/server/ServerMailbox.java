@@ -1,25 +1,26 @@
 package dev.hawser.server;
 
-import dev.hawser.server.gateway.Gateway;
-import dev.hawser.server.placement.Splitter;
-import org.jspecify.annotations.Nullable;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Survey;
 import dev.hawser.server.directory.copy.Heartbeats;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
+import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.placement.KeepingUp;
 import dev.hawser.server.placement.RoundTrips;
 import dev.hawser.server.placement.SlowLeaders;
+import dev.hawser.server.placement.Splitter;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Hands each message for the server as a whole to the part that deals with it, on the control loop. */
 record ServerMailbox(
-        Loop loop, Paths paths,
+        Loop loop,
+        Paths paths,
         Courier courier,
         SlowLeaders slowLeaders,
 
@@ -33,7 +34,9 @@ record ServerMailbox(
         HeldRevocations revocations,
         IntConsumer onDirectoryLost,
         Timekeeper timekeeper,
-        StoreChanges storeChanges, @Nullable Splitter splitter, @Nullable Gateway gateway)
+        StoreChanges storeChanges,
+        @Nullable Splitter splitter,
+        @Nullable Gateway gateway)
         implements Courier.Handler<ToServer> {
 
     @Override
@@ -70,14 +73,15 @@ record ServerMailbox(
         } else if (message instanceof ToServer.Alive alive) {
             heartbeats.onAlive(from, alive);
         } else if (message instanceof ToServer.AskOpened) {
-if (gateway != null) {
-            var unused = gateway.sampleOpenedTogether()
-                    .thenAcceptAsync(sample -> courier.send(Mailbox.ofServer(from), new ToServer.Opened(sample)), loop);
-}
+            if (gateway != null) {
+                var unused = gateway.sampleOpenedTogether()
+                        .thenAcceptAsync(
+                                sample -> courier.send(Mailbox.ofServer(from), new ToServer.Opened(sample)), loop);
+            }
         } else if (message instanceof ToServer.Opened opened) {
-if (splitter != null) {
- splitter.onOpened(from, opened);
-}
+            if (splitter != null) {
+                splitter.onOpened(from, opened);
+            }
         } else if (message instanceof ToServer.HistoryFull) {
             paths.liveness().onHistoryFull();
         } else if (message instanceof ToServer.Ping ping) {

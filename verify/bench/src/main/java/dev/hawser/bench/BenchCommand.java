@@ -61,7 +61,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--scale", paramLabel = "F", description = "The size of peak or moves. 0.25 suits one big machine.")
     private double scale = 1;
 
-    @Option(names = "--ports", paramLabel = "N", description = "Whole ports of peak, side by side, each kept in one group.")
+    @Option(
+            names = "--ports",
+            paramLabel = "N",
+            description = "Whole ports of peak, side by side, each kept in one group.")
     private int ports = 1;
 
     @Option(
@@ -259,7 +262,8 @@ public final class BenchCommand implements Callable<Integer> {
                         fault,
                         remote.parts())
                 .withClients(chosenClients)
-                .withComputed(computed).withPorts(ports);
+                .withComputed(computed)
+                .withPorts(ports);
         int processes = plan.workload().processes();
         require(plan.parts() <= processes, "There are only " + processes + " processes to divide among the parts");
         require(processes > 1 || fault != Plan.Fault.PAUSE_CONSOLES, "--fault pause-consoles needs several processes");

@@ -1,6 +1,5 @@
 package dev.hawser.server.gateway;
 
-import java.util.stream.Stream;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.Catalog;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /** Serves processes: one hub that follows groups, and one lane of sessions on each of some loops. */
@@ -149,7 +149,9 @@ public final class Gateway {
         CompletableFuture<List<List<Integer>>> sample = CompletableFuture.completedFuture(List.of());
         for (Lane lane : lanes) {
             sample = sample.thenApplyAsync(
-                    soFar -> Stream.concat(soFar.stream(), lane.sampleOpenedTogether().stream()).toList(), lane.loop());
+                    soFar -> Stream.concat(soFar.stream(), lane.sampleOpenedTogether().stream())
+                            .toList(),
+                    lane.loop());
         }
         return sample;
     }

@@ -1,10 +1,10 @@
 package dev.hawser.server.admin;
 
-import dev.hawser.server.directory.Colocations;
-import dev.hawser.server.directory.Colocation;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Command.MergeStep;
 import dev.hawser.server.directory.Confirmation;
@@ -182,7 +182,9 @@ public final class Admin {
                                         .map(IndexDefinition::of)
                                         .toList()))));
             case "colocations" ->
-                control.client().refresh(answer.after(latest -> slowLoop.execute(() -> answer.accept(latest.colocations().listedIn(latest)))));
+                control.client()
+                        .refresh(answer.after(latest -> slowLoop.execute(
+                                () -> answer.accept(latest.colocations().listedIn(latest)))));
             case "chronicle" -> control.client().readChronicle(Math.max(0, order.time()), answer.after(answer::accept));
             case "move" -> move(order, call);
             case "start-read-only" -> setReadOnly(true, "the cluster refuses writes", call);
@@ -219,15 +221,17 @@ public final class Admin {
     private void colocate(Command command, String name, Call call) {
         var tooEarly = new Command.Refuse(new Problem(
                 Problem.Code.INVALID, "colocations need release 0.6.0 on every server; finish the upgrade first"));
-        control.client().refresh(call.answer.after(fresh -> submit(
-                fresh.releases().version() >= Colocations.FIRST_VERSION ? command : tooEarly,
-                next -> {
-                    Colocation colocation = next.colocations().named(name);
-                    return colocation == null
-                            ? "the colocation '%s' is dropped, and its shares stay where they are".formatted(name)
-                            : "the shares of '%s' belong in group %d".formatted(name, colocation.group());
-                },
-                call)));
+        control.client()
+                .refresh(call.answer.after(fresh -> submit(
+                        fresh.releases().version() >= Colocations.FIRST_VERSION ? command : tooEarly,
+                        next -> {
+                            Colocation colocation = next.colocations().named(name);
+                            return colocation == null
+                                    ? "the colocation '%s' is dropped, and its shares stay where they are"
+                                            .formatted(name)
+                                    : "the shares of '%s' belong in group %d".formatted(name, colocation.group());
+                        },
+                        call)));
     }
 
     private void setReadOnly(boolean on, String result, Call call) {

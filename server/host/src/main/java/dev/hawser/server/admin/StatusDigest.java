@@ -159,8 +159,7 @@ final class StatusDigest {
         List<Integer> all = directory.layout().dataGroups();
         return directory.layout().merges().isUnderWay()
                 ? new ClusterStatus.Merge(
-                        directory.shares().count()
-                                - directory.shares().countIn(Merges.SURVIVOR),
+                        directory.shares().count() - directory.shares().countIn(Merges.SURVIVOR),
                         all.subList(1, all.size()))
                 : null;
     }

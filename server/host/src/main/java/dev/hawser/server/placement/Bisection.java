@@ -75,7 +75,11 @@ final class Bisection {
      * @param opened the shares of each of some sessions
      * @param bytesById their sizes if those are to be halved, or null if the load is
      */
-    Bisection(List<Integer> ids, List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
+    Bisection(
+            List<Integer> ids,
+            List<ShareUse> sample,
+            List<List<Integer>> opened,
+            @Nullable Map<Integer, Long> bytesById) {
         this.ids = ids;
         crossingCost = bytesById == null ? CROSSING_COST : 1;
         weights = new double[ids.size()];
@@ -88,8 +92,7 @@ final class Bisection {
             ties.add(new ArrayList<>());
         }
         for (ShareUse use : sample) {
-            add(placesOf(use.shares(), places),
-                    use.isContended());
+            add(placesOf(use.shares(), places), use.isContended());
         }
         sessions = opened.size();
         for (List<Integer> shares : opened) {
@@ -117,7 +120,7 @@ final class Bisection {
                 keep(next);
                 keptSinceBest.add(ids.get(next));
                 if (cost() <= best) {
-best = cost();
+                    best = cost();
                     keptSinceBest.clear();
                 }
             }

@@ -1,6 +1,5 @@
 package dev.hawser.server.placement;
 
-import java.util.stream.Stream;
 import dev.hawser.server.store.ShareUse;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,11 @@ record Boundary(List<Integer> leavers, double crossing) {
 
     /** Looks for one that also keeps together what sessions have open together, and if none of those brings relief, for any. */
     static Optional<Boundary> find(
-            List<Integer> ids, IntPredicate isPinned, List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
+            List<Integer> ids,
+            IntPredicate isPinned,
+            List<ShareUse> sample,
+            List<List<Integer>> opened,
+            @Nullable Map<Integer, Long> bytesById) {
         return search(ids, isPinned, sample, opened, bytesById)
                 .or(() -> opened.isEmpty() ? Optional.empty() : search(ids, isPinned, sample, List.of(), bytesById));
     }
@@ -32,7 +36,11 @@ record Boundary(List<Integer> leavers, double crossing) {
      * so has a load that wanders. {@link Bisection} explains the arguments.
      */
     private static Optional<Boundary> search(
-            List<Integer> ids, IntPredicate isPinned, List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
+            List<Integer> ids,
+            IntPredicate isPinned,
+            List<ShareUse> sample,
+            List<List<Integer>> opened,
+            @Nullable Map<Integer, Long> bytesById) {
         if (ids.size() < 2) {
             return Optional.empty();
         }

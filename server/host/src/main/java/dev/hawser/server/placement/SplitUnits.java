@@ -26,7 +26,9 @@ final class SplitUnits {
         for (ShareEntry share : directory.shares().inNaturalOrder()) {
             if (share.group() == group) {
                 Colocation colocation = directory.colocations().of(share.name());
-                int unit = colocation == null ? share.id() : unitByColocation.computeIfAbsent(colocation, unused -> share.id());
+                int unit = colocation == null
+                        ? share.id()
+                        : unitByColocation.computeIfAbsent(colocation, unused -> share.id());
                 unitByShare.put(share.id(), unit);
                 sharesByUnit.computeIfAbsent(unit, unused -> new ArrayList<>()).add(share.id());
                 if (!directory.mayLeaveInSplit(share)) {
@@ -37,7 +39,8 @@ final class SplitUnits {
     }
 
     /** Looks for a boundary that runs through no unit. The arguments and the result are in shares, as for {@link Boundary#find}. */
-    Optional<Boundary> findBoundary(List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
+    Optional<Boundary> findBoundary(
+            List<ShareUse> sample, List<List<Integer>> opened, @Nullable Map<Integer, Long> bytesById) {
         Map<Integer, Long> bytesByUnit = new HashMap<>();
         if (bytesById != null) {
             unitByShare.forEach((share, unit) -> bytesByUnit.merge(unit, bytesById.getOrDefault(share, 0L), Long::sum));
@@ -45,8 +48,13 @@ final class SplitUnits {
         return Boundary.find(
                         List.copyOf(sharesByUnit.keySet()),
                         pinned::contains,
-                        sample.stream().map(use -> new ShareUse(unitsOf(use.shares()), use.isContended())).toList(),
-                        opened.stream().map(this::unitsOf).filter(units -> !units.isEmpty()).toList(),
+                        sample.stream()
+                                .map(use -> new ShareUse(unitsOf(use.shares()), use.isContended()))
+                                .toList(),
+                        opened.stream()
+                                .map(this::unitsOf)
+                                .filter(units -> !units.isEmpty())
+                                .toList(),
                         bytesById == null ? null : bytesByUnit)
                 .map(found -> new Boundary(
                         found.leavers().stream()
@@ -57,6 +65,10 @@ final class SplitUnits {
     }
 
     private List<Integer> unitsOf(List<Integer> shares) {
-        return shares.stream().map(unitByShare::get).filter(Objects::nonNull).distinct().toList();
+        return shares.stream()
+                .map(unitByShare::get)
+                .filter(Objects::nonNull)
+                .distinct()
+                .toList();
     }
 }

@@ -1,10 +1,8 @@
 package dev.hawser.server.placement;
 
-import dev.hawser.replication.world.Mailbox;
-import dev.hawser.server.peers.ToServer;
-import dev.hawser.server.peers.Courier;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
@@ -14,7 +12,9 @@ import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.memory.Heap;
+import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.shares.IdRanges;
 import dev.hawser.server.store.ShareUse;
 import java.util.ArrayDeque;
@@ -71,9 +71,14 @@ public final class Splitter {
 
     /** Makes one that leaves the search for a boundary to the slow loop, and notes for operators why a strained group does not split. */
     public Splitter(
-            Control control, Courier courier, Loop slowLoop, LocalReplicas replicas, Consumer<String> notes, long patienceMicros) {
+            Control control,
+            Courier courier,
+            Loop slowLoop,
+            LocalReplicas replicas,
+            Consumer<String> notes,
+            long patienceMicros) {
         this.control = control;
-this.courier = courier;
+        this.courier = courier;
         this.slowLoop = slowLoop;
         this.replicas = replicas;
         this.notes = notes;

@@ -24,8 +24,8 @@ class BoundaryTest {
         List<Integer> ids = new ArrayList<>(ids(400));
         Collections.shuffle(ids, random);
 
-        Boundary boundary =
-                Boundary.find(ids, id -> false, sample(i -> inRing(400)), List.of(), null).orElseThrow();
+        Boundary boundary = Boundary.find(ids, id -> false, sample(i -> inRing(400)), List.of(), null)
+                .orElseThrow();
 
         assertThat(boundary.leavers()).hasSizeBetween(180, 220);
         assertThat(boundary.leavers())

@@ -8,7 +8,6 @@ import dev.hawser.bench.workload.Workload;
 import dev.hawser.bench.workload.peak.Peak;
 import java.util.List;
 import java.util.Locale;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,7 +37,8 @@ public record Plan(
         int parts,
         int afterSeconds,
         int clients,
-        boolean computed, int ports) {
+        boolean computed,
+        int ports) {
     private static final int ONE_PAUSED_CONSOLE_IN = 20;
 
     /** Results that earlier releases saved have no ports. */
@@ -112,7 +112,19 @@ public record Plan(
     /** Returns the plan of a run that was ended early. */
     public Plan lasting(int seconds) {
         return new Plan(
-                run, kind, scale, writers, rate, warmupSeconds, seconds, fault, parts, afterSeconds, clients, computed, ports);
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                seconds,
+                fault,
+                parts,
+                afterSeconds,
+                clients,
+                computed,
+                ports);
     }
 
     public Plan followedBy(int seconds) {
@@ -128,7 +140,8 @@ public record Plan(
                 parts,
                 seconds,
                 clients,
-                computed, ports);
+                computed,
+                ports);
     }
 
     public Plan inParts(int count) {
@@ -144,7 +157,8 @@ public record Plan(
                 count,
                 afterSeconds,
                 clients,
-                computed, ports);
+                computed,
+                ports);
     }
 
     public Plan withClients(int count) {
@@ -160,7 +174,8 @@ public record Plan(
                 parts,
                 afterSeconds,
                 count,
-                computed, ports);
+                computed,
+                ports);
     }
 
     public Plan withComputed(boolean isComputed) {
@@ -176,11 +191,25 @@ public record Plan(
                 parts,
                 afterSeconds,
                 clients,
-                isComputed, ports);
+                isComputed,
+                ports);
     }
 
     public Plan withPorts(int count) {
-        return new Plan(run, kind, scale, writers, rate, warmupSeconds, durationSeconds, fault, parts, afterSeconds, clients, computed, count);
+        return new Plan(
+                run,
+                kind,
+                scale,
+                writers,
+                rate,
+                warmupSeconds,
+                durationSeconds,
+                fault,
+                parts,
+                afterSeconds,
+                clients,
+                computed,
+                count);
     }
 
     public Workload workload() {

@@ -99,7 +99,7 @@ public final class Report {
     private void putPlan(long seed) {
         json.put("workload", plan.kind().toString())
                 .put("scale", plan.scale())
-.put("ports", plan.ports())
+                .put("ports", plan.ports())
                 .put("writers", plan.writers())
                 .put("rate", plan.rate())
                 .put("seed", seed)

@@ -1,6 +1,5 @@
 package dev.hawser.bench.run;
 
-import dev.hawser.bench.measure.Json;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.Hawser;
@@ -10,6 +9,7 @@ import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.bench.check.Census;
 import dev.hawser.bench.check.Contents;
+import dev.hawser.bench.measure.Json;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Access;
 import dev.hawser.bench.plan.Waits;

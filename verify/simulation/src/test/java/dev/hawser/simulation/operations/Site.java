@@ -207,7 +207,8 @@ final class Site {
                         first.readOnly(),
                         releases,
                         first.revocations(),
-                        first.indexes(), first.colocations()));
+                        first.indexes(),
+                        first.colocations()));
     }
 
     void saveDirectory(int id, Directory directory) throws IOException {

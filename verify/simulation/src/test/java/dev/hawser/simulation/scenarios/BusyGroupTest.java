@@ -2,11 +2,11 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Colocation;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -95,7 +95,8 @@ class BusyGroupTest {
         Operator operator = begin();
         var odd = new Colocation("odd", List.of("share*1", "share*3", "share*5", "share*7", "share*9"), 0);
         var even = new Colocation("even", List.of("share*0", "share*2", "share*4", "share*6", "share*8"), 0);
-        List.of(even, odd).forEach(each -> story.await(operator.client().hawser().adminAsync("colocate", Json.write(each))));
+        List.of(even, odd)
+                .forEach(each -> story.await(operator.client().hawser().adminAsync("colocate", Json.write(each))));
         Writers writers = writePairs(share -> share);
         setBusy(100);
 
@@ -124,7 +125,8 @@ class BusyGroupTest {
     @Test
     void notThroughAColocation() {
         Operator operator = begin();
-        story.await(operator.client().hawser().adminAsync("colocate", Json.write(new Colocation("port", List.of("*"), 0))));
+        story.await(
+                operator.client().hawser().adminAsync("colocate", Json.write(new Colocation("port", List.of("*"), 0))));
         writePairs(share -> share);
         setBusy(100);
 

@@ -33,7 +33,8 @@ class ColocationTest {
 
         assertThat(listed()).allMatch(item -> item.shares() == 21 && item.elsewhere() == 0);
         assertThat(listed()).map(Colocations.Item::group).containsExactlyInAnyOrder(1, 2, 3);
-        assertThat(Json.read(admin("shares", Map.of("prefix", "yard/north/")), ShareListing.class).shares())
+        assertThat(Json.read(admin("shares", Map.of("prefix", "yard/north/")), ShareListing.class)
+                        .shares())
                 .allMatch(share -> share.group() == listed().get(0).group());
     }
 
@@ -62,7 +63,8 @@ class ColocationTest {
         colocate("all", 1, "*");
         operator.awaitStatus(ClusterStatus::settled);
 
-        assertThatThrownBy(() -> operator.order("move", Order.forMove("share0", 2))).hasMessageContaining("colocation 'all'");
+        assertThatThrownBy(() -> operator.order("move", Order.forMove("share0", 2)))
+                .hasMessageContaining("colocation 'all'");
         colocate("all", 2, "*");
         assertThat(settledGroups()).containsOnly(2);
 
@@ -114,13 +116,15 @@ class ColocationTest {
     void aBadOrderIsRefusedAndChangesNothing() {
         colocate("first", 0, "share0");
 
-        assertThatThrownBy(() -> colocate("second", 0, "share*")).hasMessageContaining("already belongs to the colocation 'first'");
+        assertThatThrownBy(() -> colocate("second", 0, "share*"))
+                .hasMessageContaining("already belongs to the colocation 'first'");
         assertThatThrownBy(() -> colocate("second", 0)).hasMessageContaining("1 to 8 patterns");
         assertThatThrownBy(() -> colocate("", 0, "a")).hasMessageContaining("name has 1 to 100");
         assertThatThrownBy(() -> colocate("second", 0, "")).hasMessageContaining("1 to 200 bytes");
         assertThatThrownBy(() -> colocate("second", -1, "a")).hasMessageContaining("group");
         assertThatThrownBy(() -> colocate("second", 4, "a")).hasMessageContaining("groups [1, 2, 3]");
-        assertThatThrownBy(() -> admin("drop-colocation", Map.of("name", "second"))).hasMessageContaining("no colocation");
+        assertThatThrownBy(() -> admin("drop-colocation", Map.of("name", "second")))
+                .hasMessageContaining("no colocation");
         assertThat(listed()).map(Colocations.Item::name).containsExactly("first");
     }
 
@@ -134,7 +138,10 @@ class ColocationTest {
     }
 
     private void create(String prefix, int count) {
-        story.await(operator.client().open(IntStream.range(0, count).mapToObj(number -> prefix + number).toList()));
+        story.await(operator.client()
+                .open(IntStream.range(0, count)
+                        .mapToObj(number -> prefix + number)
+                        .toList()));
     }
 
     private void colocate(String name, int group, String... patterns) {
@@ -142,12 +149,15 @@ class ColocationTest {
     }
 
     private List<Colocations.Item> listed() {
-        return Json.read(admin("colocations", Map.of()), Colocations.Listing.class).colocations();
+        return Json.read(admin("colocations", Map.of()), Colocations.Listing.class)
+                .colocations();
     }
 
     private List<Integer> settledGroups() {
         operator.awaitStatus(ClusterStatus::settled);
-        return Json.read(admin("shares", Map.of()), ShareListing.class).shares().stream().map(ShareListing.Item::group).toList();
+        return Json.read(admin("shares", Map.of()), ShareListing.class).shares().stream()
+                .map(ShareListing.Item::group)
+                .toList();
     }
 
     private String admin(String command, Object arguments) {

@@ -2,7 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.server.directory.Colocation;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.Resolution;
@@ -17,6 +16,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.RestoreStep;
+import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Revocation;
@@ -87,7 +87,8 @@ class RequestsInEveryStateTest {
         story.passMillis(3_000);
         assertThatNoStepOfARestoreIsTaken(state);
         Map<String, Object> commands = new LinkedHashMap<>();
-        List.of("status", "shares", "indexes", "revocations", "colocations").forEach(name -> commands.put(name, Map.of()));
+        List.of("status", "shares", "indexes", "revocations", "colocations")
+                .forEach(name -> commands.put(name, Map.of()));
         commands.put("create-index", index("more"));
         commands.put("drop-index", index("numbers"));
         commands.put("colocate", new Colocation("gates", List.of("gate/*"), 0));

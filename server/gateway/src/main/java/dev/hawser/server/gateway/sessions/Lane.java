@@ -214,7 +214,9 @@ public final class Lane {
             if (session != null
                     && session.frames().shares().count() <= MOST_SAMPLED_SHARES
                     && loop.random().nextInt(connections.size()) < SAMPLED_SESSIONS) {
-                sample.add(session.frames().shares().all().stream().map(share -> share.entry().id()).toList());
+                sample.add(session.frames().shares().all().stream()
+                        .map(share -> share.entry().id())
+                        .toList());
             }
         }
         return sample;

@@ -25,7 +25,7 @@ final class Window {
 
     Window(Port port, Station station, SimulatedProcess process) {
         this.port = port;
-this.process = process;
+        this.process = process;
         this.home = port.adjacentYards(station.firstYard(), station.yards());
         this.away = port.adjacentYards(station.firstYard() + 1, station.yards());
     }

@@ -62,10 +62,12 @@ class PortTest {
         assertThat(IntStream.range(0, 1_200).filter(peak::isHot)).containsExactly(360, 760, 1_160);
         assertThat(names).hasSize(1_200).doesNotHaveDuplicates();
         assertThat(IntStream.range(0, 1_200))
-                .allMatch(share -> names.get(share).startsWith(peak.colocatedPrefixes().get(share / 400)));
+                .allMatch(share ->
+                        names.get(share).startsWith(peak.colocatedPrefixes().get(share / 400)));
         assertThat(linking).hasSize(3 * 7).allSatisfy(service -> {
             assertThat(peak.sharesOf(service)).hasSize(21).isEqualTo(peak.writableSharesOf(service));
-            assertThat(peak.sharesOf(service).subList(17, 21)).allMatch(share -> share / 400 == (service / 3_150 + 1) % 3 && share % 400 < 360);
+            assertThat(peak.sharesOf(service).subList(17, 21))
+                    .allMatch(share -> share / 400 == (service / 3_150 + 1) % 3 && share % 400 < 360);
         });
     }
 
