@@ -601,6 +601,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Closing a connection during a reconnect left its leases](closing-in-a-reconnect-leaves-leases.md) | a tester | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
+| [Creating or deleting one share costs as much as all shares together](each-new-share-costs-all-shares.md) | none | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
 | [The fetching of history waits for stores that have gone](fetching-waits-for-stores-that-have-gone.md) | the simulation | broken promise | fixed |
 | [`Index.findAny` did not throw on a map that was open in part](find-any-answers-from-a-partly-open-map.md) | a tester | broken promise | fixed |
