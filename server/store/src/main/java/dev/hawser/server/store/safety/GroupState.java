@@ -349,8 +349,9 @@ public final class GroupState extends GroupView {
         return own == null || own.mayBeWrittenAfter(share, keyHash, time);
     }
 
+    /** Unlike a look at {@link #shareFor}, this does not make a leader wait for the objects' thread. */
     @Override
-    long lastWriteOf(int share, Key key) {
+    public long lastWriteOf(int share, Key key) {
         DecidedState own = decidedIfCurrent();
         return own == null ? share(share).lastWriteOf(key) : own.writes.lastAppliedWriteOf(share, key);
     }
