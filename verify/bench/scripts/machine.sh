@@ -154,7 +154,7 @@ follow_run() {
   local stage victims options=()
   [[ $role != store || ! $fault ]] || options=(--store)
   while read -r stage victims; do
-    echo "$(date +%T.%3N) $stage $victims" >>"$out/stages.log"
+    echo "$(date +%s.%3N) $stage $victims" >>"$out/stages.log"
     case $stage in
       measuring | measured) note_counters "$stage" ;;
       strike | restore | restart) [[ " $victims " != *" $id "* ]] || "$stage" ;;
@@ -173,6 +173,7 @@ stop_everything() {
   # shellcheck disable=SC2086
   { kill -KILL $children && wait $children; } 2>/dev/null || true
   rm -rf "$data/server"
+  gzip -f "$out/samples"
   # A run that follows at once must not take these servers for its own.
   local host limit=$((SECONDS + 20))
   for host in "${servers[@]}"; do
@@ -194,6 +195,7 @@ others=()
 for host in "${servers[@]}" "${drivers[@]}"; do [[ $host == "$me" ]] || others+=("$(address_of "$host")"); done
 echo "$me $(address_of "$me") $role $id $(nproc)" >"$out/role"
 
+"$here/sample.py" $$ >"$out/samples" &
 prepare_access
 if [[ $role != driver ]]; then
   prepare_server
