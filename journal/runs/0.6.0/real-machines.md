@@ -5,3 +5,74 @@
 ### The question
 
 One machine with 32 cores holds a quarter of the port, and has a p99 of 30 ms there, so it cannot say why the whole port misses 100. Where does the time go at full size, before any work on speed: are the machines busy, is it a tail, or do they wait for each other? And what does a frozen leader cost, now that its successor's backlog stays on the fast path?
+
+### The answer
+
+**The leader's thread is the limit, and everything queues on it.** It ran for 70% of the time and awaited a core for 22% more. Release 0.5.0 only just carried the load, and the code of that morning, `1c8934f40`, carried three quarters of it. No run had a violation.
+
+There were 6 stores of 6 cores, 20 gateways of 3 and 20 drivers of 4, all virtual, with AMD EPYC processors and TLS. They were slower than those of the last round. Each run is one short one, with 45 s of warm-up, and heaps of 12 GB and 6 GB unless stated. A profiler was attached for 12 s of the two runs of 45 s. The visit cost 96 core-hours.
+
+| In order; times in ms | Commits a second | Ordinary p50; p99 | The header's p99 | Handoff | Floor, loaded; idle | Failed calls |
+|---|---|---|---|---|---|---|
+| The prototype, three hops, 20 s | 60,000 | 21; 50 | 113 | 4.8 | | 0 |
+| `1c8934f40` with default heaps, 120 s | 59,046 | 109; 2,400 | never | 68 | 8.2; 5.9 | 105,069 |
+| The same, and the leader freezes, 60 s | 47,398 | 2,900; never | never | 174 | 7.6; 7.1 | 526,200 |
+| The prototype again | 60,000 | 22; 176 | 197 | 4.5 | | 0 |
+| `1c8934f40`, 90 s | 43,419 | 1,700; never | never | 24 | 6.7; 5.2 | 1,536,936 |
+| The same, and the leader freezes, 60 s | 36,304 | 2,400; never | never | 36 | 8.8; 6.8 | 1,430,092 |
+| 0.5.0, 45 s | 59,954 | 63; 3,000 | never | 17 | 8.2; 5.3 | 13,020 |
+| `1c8934f40`, 45 s | 45,861 | 780; never | never | 21 | 6.5; 5.4 | 611,862 |
+
+### Where the time went
+
+This is the run of 0.5.0, as `where.py` prints it, since the later code carried less.
+
+**The limit.** An ordinary call needs six hops and one fsync: to the gateway, the leader and a follower, on to a gateway, and to the writer, with the leader's word beside them. The idle floor of four hops and an fsync took 5.3 ms, so we count 7 ms. A watcher's frame comes every 20 ms, which makes the limit of the visible p99 about 27 ms. The header's limit is the floor's own queue, with a p99 of 29 ms when idle. The prototype shows what the work itself takes: 4.9 cores of servers.
+
+| | The limit | The prototype | 0.5.0 |
+|---|---|---|---|
+| An ordinary call until confirmed, p50 | 7 | 12 | 57 |
+| Until visible, p99 | 27 | 50 | 3,047 |
+| The handoff | 4.0, for three hops | 4.8 | 16.9 |
+| The header until visible, p99 | 29 | 113 | never |
+
+An ordinary call took 327 ms on average. It waited for 230 in its own process, behind that process's window, and for 49 in the leader's queue before a batch. The log's round took 7, the rest of the way between the servers 17, the way to the gateway and back 8, the body and the completion 5, and the watcher's frame 6.
+
+The kernel's time is mostly sending, and includes that of the tunnel between the machines. Store 2 led.
+
+| Machine | Computing | Kernel | Awaiting the disk | Withheld | Idle | MB/s to disk | Threads' cores: running + awaiting a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Store 1 | 17% | 21% | 2% | 7% | 52% | 96 | objects 0.45 + 0.02, store 0.31 + 0.04, disk-checkpo 0.28 + 0.02, disk-history 0.14 + 0.02, disk-log 0.10 + 0.04, control 0.06 + 0.02, Shenandoah GC T 0.05 + 0.00 |
+| Store 2 | 31% | 36% | 1% | 1% | 31% | 96 | store 0.70 + 0.22, objects 0.48 + 0.17, disk-checkpo 0.26 + 0.07, lane 0.24 + 0.18, sockets 0.19 + 0.21, disk-history 0.13 + 0.09, C2 CompilerThre 0.08 + 0.02, disk-log 0.07 + 0.12, Shenandoah GC T 0.07 + 0.01 |
+| Store 3 | 17% | 21% | 2% | 2% | 57% | 96 | objects 0.46 + 0.02, store 0.34 + 0.03, disk-checkpo 0.27 + 0.01, disk-history 0.13 + 0.02, disk-log 0.09 + 0.04, control 0.05 + 0.02 |
+| The median gateway | 17% | 31% | 0% | 2% | 48% | 0 | lane 0.50 + 0.10 |
+| The busiest gateway | 30% | 31% | 0% | 7% | 32% | 0 | lane 0.74 + 0.16, Shenandoah GC T 0.06 + 0.01, C2 CompilerThre 0.06 + 0.02 |
+| The median driver | 33% | 28% | 0% | 3% | 34% | 0 | client 0.77 + 1.03, worker 0.47 + 0.99, bench-pacer 0.10 + 0.22, bench-backgroun 0.09 + 0.09, ZWorkerYoung 0.06 + 0.03, C2 CompilerThre 0.06 + 0.03, bench-inspector 0.05 + 0.02 |
+| The busiest driver | 39% | 29% | 0% | 6% | 25% | 0 | client 0.88 + 1.49, worker 0.58 + 1.77, bench-pacer 0.11 + 0.29, bench-backgroun 0.10 + 0.14, C2 CompilerThre 0.07 + 0.05, ZWorkerYoung 0.06 + 0.04, bench-inspector 0.05 + 0.04 |
+
+Stores took 5.8 cores.
+Gateways took 12.5 cores.
+Drivers took 33.6 cores.
+
+| Each driver's calls, in ms | Half of the drivers | 90% | The last |
+| --- | --- | --- | --- |
+| Confirmed p50 | 56 | 63 | 65 |
+| Visible p99 | 2,212 | 6,849 | inf |
+
+| The slowest drivers | Visible p99 | Its generator's p99 | Cores | Withheld | In its worst second |
+| --- | --- | --- | --- | --- | --- |
+| 13 | inf | 2.7 | 1.7 | 4% | 19% |
+| 16 | inf | 3.0 | 1.6 | 2% | 9% |
+| 9 | 6,849 | 13.2 | 1.5 | 27% | 59% |
+
+**Why the last were last.** The medians of all drivers were within a fifth of each other, as they shared one queue at the leader. The two slowest drivers had spare time and a punctual generator, so they waited for others. The third lost a quarter of its time to its host.
+
+### What follows
+
+- **Machines were busy, so give the leader's thread less to do.** It took 12 µs a commit. Deciding was 28% of that, turns and lone attempts about 20%, applying 14%, proposing 11%, reading sockets 10% and writing to followers 8%.
+- **A fix of ours had taken another 16%.** `HotObjects` asked for a key's last write whenever somebody queued for a turn, and the leader's thread then did the objects' thread's work first. One machine had shown no sign of it, as its objects' thread keeps up.
+- **A hop between threads is dear.** A driver's threads awaited a core for longer than they ran, on machines that were a third idle. The leader's thread for sockets did too.
+- **The cluster moved the lead in all six runs,** because the leader's round trips were longer than a follower's. That shows only that it has more to do.
+- **With the default heap of 6 GB, the group split while the port was being loaded.** Data was said to take 2,401 MB, where the live heap is 1,600 under load. Two groups then carried the ordinary calls, but the hot classes collapsed.
+
+We had guessed that the waits of the handoff would be the largest part. On slower cores they are lost behind the leader's queue.

@@ -115,7 +115,7 @@ await_servers() {
 strike() {
   case $fault in
     restart-all | kill-server | empty-follower) kill -KILL "$server" ;;
-    lose-group | freeze-*) kill -STOP "$server" ;;
+    lose-group | freeze-* | stutter-*) kill -STOP "$server" ;;
     slow-server) printf "rule add iif lo to %s lookup $ROUTES\n" "${others[@]}" | ip -batch - ;;
   esac
 }
@@ -124,7 +124,7 @@ restore() {
   case $fault in
     restart-all | kill-server) start_server ;;
     empty-follower) rm -rf "$data/server" && start_server ;;
-    lose-group | freeze-*) kill -CONT "$server" ;;
+    lose-group | freeze-* | stutter-*) kill -CONT "$server" ;;
     slow-server) ip rule flush table "$ROUTES" ;;
   esac
 }
@@ -154,7 +154,7 @@ follow_run() {
   local stage victims options=()
   [[ $role != store || ! $fault ]] || options=(--store)
   while read -r stage victims; do
-    echo "$(date +%s.%3N) $stage $victims" >>"$out/stages.log"
+    echo "$EPOCHREALTIME $stage $victims" >>"$out/stages.log"
     case $stage in
       measuring | measured) note_counters "$stage" ;;
       strike | restore | restart) [[ " $victims " != *" $id "* ]] || "$stage" ;;

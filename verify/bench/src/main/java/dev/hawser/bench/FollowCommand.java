@@ -27,7 +27,8 @@ import picocli.CommandLine.Spec;
         description = {
             "Print a line as the run with this --run reaches each stage: 'warming', 'measuring', 'measured', 'drained'"
                     + " and 'finished'.",
-            "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which.",
+            "If it has a fault that strikes servers, 'strike IDS' and 'restore IDS' say when that is due, and to which."
+                    + " A stutter repeats them.",
             "With restart-servers, 'restart ID' says when each is due. With add-stores, 'grow' says when the other stores are due."
         })
 final class FollowCommand implements Callable<Integer> {
@@ -76,9 +77,15 @@ final class FollowCommand implements Callable<Integer> {
             }
             String ids = victims.stream().map(String::valueOf).collect(Collectors.joining(" "));
             Waits.until(strike.fromNanos());
-            out.println("strike " + ids);
-            Waits.until(strike.untilNanos());
-            out.println("restore " + ids);
+            Runnable strikeNow = () -> out.println("strike " + ids);
+            Runnable restoreNow = () -> out.println("restore " + ids);
+            if (fault.stuttersServer()) {
+                fault.stutter().cause(strike.untilNanos(), strikeNow, restoreNow);
+            } else {
+                strikeNow.run();
+                Waits.until(strike.untilNanos());
+                restoreNow.run();
+            }
         }
         if (fault == Plan.Fault.ADD_STORES) {
             Waits.until(Strike.of(fault, timetable).fromNanos());

@@ -28,6 +28,7 @@ final class ReportOptions {
     int publish(List<PartResult> parts, PrintWriter out) throws IOException {
         List<Event> events = eventsFile == null ? List.of() : Event.parse(Files.readAllLines(eventsFile));
         var report = new Report(PartResult.merge(parts), events);
+        report.putParts(parts);
         new Summary(report).print(out);
         if (jsonFile != null) {
             Files.writeString(jsonFile, report.toJsonText());

@@ -63,6 +63,7 @@ class BenchCommandTest {
     @ValueSource(
             strings = {
                 "peak --fault reconnect",
+                "peak --fault stutter-clients",
                 "moves",
                 "storm --fault pause-consoles",
                 "storm --computed --fault reconnect",

@@ -85,6 +85,10 @@ public record Plan(
         RECONNECT,
         OVERLOAD,
         SLOW_SERVER,
+        STUTTER_LEADER,
+        STUTTER_FOLLOWER,
+        STUTTER_GATEWAY,
+        STUTTER_CLIENTS,
         LOSE_GROUP,
         RESTART_ALL,
         MOVE_HOT_SHARE,
@@ -92,7 +96,21 @@ public record Plan(
 
         /** Those that strike servers do so with the help of {@code hawser bench follow} on the servers' machines. */
         public boolean strikesServers() {
-            return this == SLOW_SERVER || freezesServers() || endsServers();
+            return this == SLOW_SERVER || stuttersServer() || freezesServers() || endsServers();
+        }
+
+        public boolean stuttersServer() {
+            return this == STUTTER_LEADER || this == STUTTER_FOLLOWER || this == STUTTER_GATEWAY;
+        }
+
+        public Stutter stutter() {
+            return new Stutter(
+                    switch (this) {
+                        case STUTTER_LEADER -> 0.5;
+                        case STUTTER_FOLLOWER, STUTTER_GATEWAY -> 0.4;
+                        case STUTTER_CLIENTS -> 0.2;
+                        default -> throw new IllegalStateException(this + " does not stutter");
+                    });
         }
 
         public boolean freezesServers() {

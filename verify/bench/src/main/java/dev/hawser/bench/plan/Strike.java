@@ -15,7 +15,8 @@ public record Strike(long fromNanos, long untilNanos) {
 
     public static Strike of(Plan.Fault fault, Timetable timetable) {
         return switch (fault) {
-            case SLOW_SERVER -> new Strike(timetable.at(SLOW_FROM), timetable.at(SLOW_UNTIL));
+            case SLOW_SERVER, STUTTER_LEADER, STUTTER_FOLLOWER, STUTTER_GATEWAY, STUTTER_CLIENTS ->
+                new Strike(timetable.at(SLOW_FROM), timetable.at(SLOW_UNTIL));
             case FREEZE_SERVER, KILL_SERVER, FREEZE_FOLLOWER, EMPTY_FOLLOWER, FREEZE_GATEWAY ->
                 outage(timetable, LOSS_FROM, LOST_NANOS / 2);
             case RESTART_SERVERS -> new Strike(timetable.at(RESTARTS_FROM), timetable.at(RESTARTS_UNTIL));

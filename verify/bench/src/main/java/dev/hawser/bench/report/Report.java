@@ -83,6 +83,18 @@ public final class Report {
         forEachTraffic(this::putTimeline);
     }
 
+    /** Adds each part's own figures, which tell a slow machine from a slow cluster. */
+    public void putParts(List<PartResult> parts) {
+        for (PartResult part : parts) {
+            ObjectNode own = new Report(part).json;
+            ObjectNode row = json.withArrayProperty("byPart").addObject().put("part", part.part());
+            own.at("/traffic/ordinary/recoveryMs")
+                    .asOptional()
+                    .ifPresent(millis -> row.set("ordinaryRecoveryMs", millis));
+            row.setAll(own.retain("unfinished", "confirmP50Ms", "visibleP99Ms", "generatorLateP99Ms"));
+        }
+    }
+
     public JsonNode json() {
         return json;
     }

@@ -25,11 +25,13 @@ final class Drivers implements AutoCloseable {
     private static final int MAX_THREADS_PER_JVM = 8;
 
     private final List<DriverProcess> all = new ArrayList<>();
+    private int part;
 
     /** Starts with none. */
     Drivers() {}
 
     Drivers(Plan plan, Access access, PartSettings settings) {
+        part = settings.index();
         Set<Integer> paused = plan.pausedProcesses();
         List<Integer> processes = plan.processesOf(settings.index());
         List<Integer> idle = processes.stream().filter(paused::contains).toList();
@@ -70,6 +72,14 @@ final class Drivers implements AutoCloseable {
     /** Returns the driver of the consoles that are to be paused, if this part has any. */
     Optional<DriverProcess> idle() {
         return all.stream().filter(DriverProcess::isIdle).findAny();
+    }
+
+    /** Returns the process ids of those that are among every third driver of the whole run. */
+    List<Long> everyThird() {
+        return IntStream.range(0, all.size())
+                .filter(jvm -> (part * all.size() + jvm) % 3 == 0)
+                .mapToObj(jvm -> all.get(jvm).pid())
+                .toList();
     }
 
     <T> List<T> take(Step step, Class<T> answerType) {

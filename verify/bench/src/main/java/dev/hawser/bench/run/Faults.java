@@ -1,12 +1,16 @@
 package dev.hawser.bench.run;
 
+import dev.hawser.bench.driver.FaultWatch;
 import dev.hawser.bench.driver.Step;
 import dev.hawser.bench.measure.Figure;
 import dev.hawser.bench.measure.Measurements;
 import dev.hawser.bench.plan.Plan;
+import dev.hawser.bench.plan.Strike;
 import dev.hawser.bench.plan.Timetable;
 import dev.hawser.bench.plan.Waits;
 import dev.hawser.launch.Signals;
+import java.util.List;
+import java.util.Set;
 
 /** The events that can be added to a run, each timed as a fraction of the measured time. */
 record Faults(Timetable timetable, Drivers drivers, Measurements measurements, Audience audience) {
@@ -18,9 +22,26 @@ record Faults(Timetable timetable, Drivers drivers, Measurements measurements, A
         switch (fault) {
             case PAUSE_CONSOLES -> drivers.idle().ifPresent(this::pause);
             case RECONNECT -> cutConsoles();
+            case STUTTER_CLIENTS -> stutter(fault, drivers.everyThird());
             case OVERLOAD -> new Overload(timetable, drivers, measurements, audience).cause();
             default -> throw new IllegalArgumentException(fault + " has a class of its own");
         }
+    }
+
+    /** Has these processes of this machine stutter, each by itself. Recovery counts from the start, as none is waited for. */
+    void stutter(Plan.Fault fault, List<Long> pids) {
+        Strike strike = Strike.of(fault, timetable);
+        measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
+        measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.fromNanos()));
+        measurements.note(Figure.FAULT_END_SECONDS, timetable.secondsAt(strike.untilNanos()));
+        measurements.note(Figure.WATCHED_SECONDS, (strike.untilNanos() - strike.fromNanos()) / 1e9);
+        drivers.take(Step.watch(new FaultWatch(strike.fromNanos(), strike.untilNanos(), Set.of())));
+        Waits.until(strike.fromNanos());
+        audience.onNews(fault + " strikes " + pids.size() + " of this machine's processes");
+        AtOnce.map(pids, pid -> {
+            fault.stutter().cause(strike.untilNanos(), () -> Signals.freeze(pid), () -> Signals.thaw(pid));
+            return pid;
+        });
     }
 
     private void pause(DriverProcess consoles) {

@@ -58,6 +58,14 @@ final class ServerFault {
         switch (fault) {
             case SLOW_SERVER, LOSE_GROUP, RESTART_ALL ->
                 causeOutage(strike, timetable, drivers, measurements, audience, asks);
+            case STUTTER_LEADER, STUTTER_FOLLOWER, STUTTER_GATEWAY -> {
+                List<Long> pids = servers.all().isEmpty()
+                        ? List.of()
+                        : List.of(servers.withIds(placement.get().victimsOf(fault))
+                                .get(0)
+                                .pid());
+                new Faults(timetable, drivers, measurements, audience).stutter(fault, pids);
+            }
             case RESTART_SERVERS -> {
                 measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.untilNanos()));
                 restartInTurn(strike, audience);

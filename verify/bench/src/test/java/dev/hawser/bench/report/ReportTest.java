@@ -47,6 +47,16 @@ class ReportTest {
     }
 
     @Test
+    void eachPartKeepsItsOwnFigures() {
+        List<PartResult> parts = List.of(part(0, 300, 0), part(1, 90, 10));
+        var report = new Report(PartResult.merge(parts));
+
+        report.putParts(parts);
+
+        assertThat(report.json().get("byPart").findValuesAsText("unfinished")).containsExactly("0", "10");
+    }
+
+    @Test
     void copiesThatDifferBetweenPartsAreAViolation() throws IOException {
         PartResult first = part(0, 1, 0);
         PartResult second = part(1, 1, 0);
