@@ -75,7 +75,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code control}: heartbeats, the copy of the directory, group 0's replica, placement and operators' commands;
  *   <li>{@code store-N}: the other groups' replicas, with {@code disk-log} and {@code disk-checkpoints} behind them;
  *   <li>{@code disk-history}: the history's files, and {@code history} its messages;
- *   <li>{@code hub} and {@code lane-N}: the gateway;
+ *   <li>{@code hub} and {@code lane-N}: the gateway, with {@code copies} behind them;
  *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
  *   <li>{@code shadow}: a follower's practice at leading;
  *   <li>{@code stalls}: finding out whether a store gets its processor time;
@@ -88,6 +88,9 @@ public final class Server {
 
     /** The name of the loop for slow work that needs neither the disk nor the network. */
     public static final String CHORES_LOOP = "chores";
+
+    /** The name of the loop that loads and folds a gateway's copies of shares. */
+    public static final String COPIES_LOOP = "copies";
 
     /** The name of the loop that only measures how late it is woken. */
     public static final String STALLS_LOOP = "stalls";
@@ -248,6 +251,7 @@ public final class Server {
                         world.meters(),
                         // A lone lane would have to be woken by the hub for nearly every piece of the feed.
                         lanes.size() == 1 ? lanes.get(0) : world.loop("hub"),
+                        world.loop(COPIES_LOOP),
                         lanes)
                 : null;
         shutdown = new Shutdown(control, replicas, history, gateway, this::fallSilent);

@@ -39,7 +39,6 @@ public enum Size {
 
     /** Behind so many earlier attempts, as in a paced group, a bundle mostly has to wait for its batch anyway. */
     MANY_AWAITED(8),
-    CHANGES_PER_FOLD_SLICE(128),
 
     /** A hub that catches up puts this much ahead of the votes in the server's network, and a rewind sends it again. */
     FEED_WINDOW_BYTES(1 << 20),

@@ -35,7 +35,7 @@ public final class Gateway {
     private final Loads loads;
     private final List<Lane> lanes = new ArrayList<>();
 
-    /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. */
+    /** Makes a gateway that does nothing until it is started. The hub's loop may also be a lane's. The loop for copies loads and folds the shares' bases. */
     public Gateway(
             GatewaySettings settings,
             ClusterClock clock,
@@ -45,11 +45,12 @@ public final class Gateway {
             Heap heap,
             Meters meters,
             Loop hubLoop,
+            Loop copiesLoop,
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
         this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros, paths.silence());
         this.hub =
-                new Hub(settings, hubLoop, clock, paths, catalog, heap, !authenticator.equals(Authenticator.ALLOW_ALL));
+                new Hub(settings, hubLoop, copiesLoop, clock, paths, catalog, heap, !authenticator.equals(Authenticator.ALLOW_ALL));
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
                 settings,

@@ -44,6 +44,7 @@ final class Scene implements Mesh {
     static final long START = Micros.ofSeconds(10_000);
 
     final ManualLoop loop = new ManualLoop();
+    final HeldLoop copies = new HeldLoop(loop);
     final ClusterClock clock = new ClusterClock(loop::nowMicros);
     final Paths paths = new Paths(this, loop::nowMicros, Silence.SHIPPED);
     final ScriptedCatalog catalog = new ScriptedCatalog(2);
@@ -80,7 +81,7 @@ final class Scene implements Mesh {
         this.heap = heap;
         clock.observe(START);
         gateway = new Gateway(
-                settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, List.of(loop));
+                settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, copies, List.of(loop));
         gateway.start();
         settle();
     }

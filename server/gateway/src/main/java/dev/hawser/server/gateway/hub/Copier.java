@@ -22,6 +22,7 @@ final class Copier {
     private static final int MAX_PATIENCE_TICKS = 80;
 
     private final Loop loop;
+    private final Loop copies;
     private final Consumer<ToGroup> leader;
     private final CopyRoom room;
     private final Consumer<HeldShare> onLoaded;
@@ -31,11 +32,13 @@ final class Copier {
 
     Copier(
             Loop loop,
+            Loop copies,
             Consumer<ToGroup> leader,
             CopyRoom room,
             Consumer<HeldShare> onLoaded,
             Consumer<HeldShare> onNoRoom) {
         this.loop = loop;
+        this.copies = copies;
         this.leader = leader;
         this.room = room;
         this.onLoaded = onLoaded;
@@ -44,7 +47,7 @@ final class Copier {
 
     /** Returns about how much of the heap the copies take that have come in part. */
     long heldBytes() {
-        return pulls.stream().mapToLong(pull -> pull.objects.heldBytes()).sum();
+        return pulls.stream().mapToLong(pull -> pull.heldBytes).sum();
     }
 
     /** A share that needs no objects needs little, and views or turns wait for it, so it does not queue. */
@@ -73,7 +76,7 @@ final class Copier {
 
     void take(CopyChunk chunk) {
         for (Pull pull : pulls) {
-            if (pull.copy == chunk.copy() && pull.nextChunk == chunk.chunk()) {
+            if (pull.copy == chunk.copy() && pull.nextChunk == chunk.chunk() && !pull.isLoading) {
                 pull.take(chunk);
                 return;
             }
@@ -115,7 +118,12 @@ final class Copier {
         final HeldShare share;
         long copy;
         int nextChunk;
+
+        /** They belong to the loop for copies while a chunk is being loaded. */
         private ShareObjects objects = new ShareObjects();
+
+        private boolean isLoading;
+        private long heldBytes;
         private long opening;
         private final NavigableMap<Key, Long> indexFromKey = new TreeMap<>();
         private int waitedTicks;
@@ -128,6 +136,8 @@ final class Copier {
         void restart() {
             copy = loop.random().nextLong();
             objects = new ShareObjects();
+            isLoading = false;
+            heldBytes = 0;
             indexFromKey.clear();
             nextChunk = 0;
             waitedTicks = 0;
@@ -143,16 +153,32 @@ final class Copier {
             indexFromKey.put(chunk.from(), chunk.index());
             nextChunk++;
             waitedTicks = 0;
-            long bytesBefore = objects.heldBytes();
-            objects.load(chunk.data().reader());
-            room.add(objects.heldBytes() - bytesBefore);
-            if (objects.heldBytes() > 0 && room.isOverdrawn()) {
-                room.add(-objects.heldBytes());
+            isLoading = true;
+            ShareObjects target = objects;
+            long asked = copy;
+            boolean isLast = chunk.last();
+            copies.execute(() -> {
+                target.load(chunk.data().reader());
+                loop.execute(() -> {
+                    // Meanwhile the leader may have changed, or the share may have gone.
+                    if (copy == asked && !share.isDiscarded() && pulls.contains(this)) {
+                        goOn(isLast);
+                    }
+                });
+            });
+        }
+
+        private void goOn(boolean isWhole) {
+            isLoading = false;
+            room.add(objects.heldBytes() - heldBytes);
+            heldBytes = objects.heldBytes();
+            if (heldBytes > 0 && room.isOverdrawn()) {
+                room.add(-heldBytes);
                 onNoRoom.accept(share);
                 startMore();
                 return;
             }
-            if (!chunk.last()) {
+            if (!isWhole) {
                 ask();
                 return;
             }
@@ -164,6 +190,9 @@ final class Copier {
 
         /** A copy that has not begun is asked for at a steady pace, or opens would wait long after an outage had ended. */
         void tick() {
+            if (isLoading) {
+                return;
+            }
             waitedTicks++;
             if (nextChunk > 0 && waitedTicks >= patienceTicks) {
                 // A slow network may need longer for a chunk than it was given.

@@ -90,6 +90,7 @@ final class FollowedGroup {
     FollowedGroup(
             GatewaySettings settings,
             Loop loop,
+            Loop copies,
             GroupProgress progress,
             TailFolder folder,
             CopyRoom room,
@@ -105,7 +106,7 @@ final class FollowedGroup {
         this.source = new FeedSource(loop, silence.tickMicros(), replicas, progress, this::onNewSource);
         this.cursor = new FeedCursor(source::send, loop.random().nextLong(1L << 62));
         this.loop = loop;
-        this.copier = new Copier(loop, replicas::sendToLeader, room, this::onLoaded, this::onNoRoom);
+        this.copier = new Copier(loop, copies, replicas::sendToLeader, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
     }
 
@@ -514,7 +515,7 @@ final class FollowedGroup {
             return;
         }
         if (share.isLive() && share.isTailOnly()) {
-            share.folded(share.tail().through(policy.foldThrough(share.tail(), limitBytes)));
+            share.drop(share.tail().through(policy.foldThrough(share.tail(), limitBytes)));
         } else if (share.isLive()) {
             long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : deleteRetentionMicros(share));
             folder.finishIfOvertaken(share, limitBytes);

@@ -58,12 +58,10 @@ final class HeldShare {
     private NavigableMap<Key, Long> indexFromKey = Collections.emptyNavigableMap();
 
     private long baseTime;
-    private @Nullable ShareCopy base;
-    private long frozenBytes;
-    private long releasedBeforeFreeze;
+    private @Nullable Base base;
     private boolean hasAppended;
     private boolean resuming;
-    private boolean discarded;
+    private volatile boolean discarded;
 
     /** Whether it replaces an earlier copy, so that frames may be waiting for it. */
     boolean isAwaitedAgain;
@@ -72,6 +70,15 @@ final class HeldShare {
 
     /** How many bytes of entries have been folded into it since a session last held it. */
     private long foldedIdleBytes;
+
+    /** The objects at one moment, with what they then took of the heap, and had let go of. */
+    record Base(ShareCopy copy, long heldBytes, long releasedBytes) {
+        static Base of(ShareObjects objects) {
+            long heldBytes = objects.heldBytes();
+            long releasedBytes = objects.releasedBytes();
+            return new Base(objects.freeze(), heldBytes, releasedBytes);
+        }
+    }
 
     /** Starts collecting the entries that come after the index. */
     HeldShare(ShareTap tap, long firstIndex) {
@@ -221,7 +228,7 @@ final class HeldShare {
     boolean publish(long closed) {
         if (base == null && objects != null && closed >= baseTime) {
             indexFromKey = Collections.emptyNavigableMap();
-            freeze();
+            base = Base.of(objects);
         }
         if (base != null) {
             publishWith(base);
@@ -229,36 +236,36 @@ final class HeldShare {
         return base != null;
     }
 
-    private void publishWith(ShareCopy frozen) {
+    private void publishWith(Base frozen) {
         if (!discarded && !resuming) {
             Entries entries = tail.entries();
-            turnover.advanceTo(releasedBeforeFreeze + tail.releasedBytes());
-            var version = new Turnover.Version(turnover, turnover.mark(), frozenBytes + tail.heldBytes());
+            turnover.advanceTo(frozen.releasedBytes() + tail.releasedBytes());
+            var version = new Turnover.Version(turnover, turnover.mark(), frozen.heldBytes() + tail.heldBytes());
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
-            tap.publish(new ShareWindow(frozen, baseTime, frozen.horizon(), entries, lastTime, version, isTailOnly));
+            ShareCopy copy = frozen.copy();
+            tap.publish(new ShareWindow(copy, baseTime, copy.horizon(), entries, lastTime, version, isTailOnly));
         }
     }
 
-    private ShareCopy freeze() {
-        frozenBytes = objects().heldBytes();
-        releasedBeforeFreeze = objects().releasedBytes();
-        base = objects().freeze();
-        return base;
-    }
-
-    /** Returns the base's objects, for the folder. Lanes see nothing of its work until {@link #folded}. */
+    /** Returns the base's objects, which belong to the folder once the share is live. Lanes see nothing of its work until {@link #folded}. */
     ShareObjects objects() {
         return Objects.requireNonNull(objects);
     }
 
-    /** Takes the first entries off the tail, now that they are in the base. */
-    void folded(Entries entries) {
+    /** Takes the first entries off the tail of a share whose objects are not kept. */
+    void drop(Entries entries) {
+        folded(entries, Objects.requireNonNull(base));
+    }
+
+    /** Takes the first entries off the tail, now that they are in this base. */
+    void folded(Entries entries, Base next) {
+        base = next;
         foldedIdleBytes = tap.isHeld() ? 0 : foldedIdleBytes + entries.byteCount();
         if (!entries.isEmpty()) {
             baseTime = entries.lastTime();
             tail.dropFirst(entries.count());
         }
-        publishWith(freeze());
+        publishWith(next);
     }
 
     /** Tells whether keeping it current for nobody has cost more than a new copy would. */
@@ -275,7 +282,7 @@ final class HeldShare {
     }
 
     boolean remembersDeletes() {
-        return base != null && base.deletes().size() > 0;
+        return base != null && base.copy().deletes().size() > 0;
     }
 
     /** Returns the size of the entries that wait for the copy. */
@@ -290,7 +297,7 @@ final class HeldShare {
 
     /** Returns about how much of the heap the base takes. Tails have a budget of their own. */
     long baseBytes() {
-        return objects == null ? 0 : objects.heldBytes();
+        return base != null ? base.heldBytes() : objects != null ? objects.heldBytes() : 0;
     }
 
     void discard() {
@@ -299,6 +306,7 @@ final class HeldShare {
         tap.publish(null);
     }
 
+    /** Any thread may ask. */
     boolean isDiscarded() {
         return discarded;
     }

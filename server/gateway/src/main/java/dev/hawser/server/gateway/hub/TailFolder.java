@@ -3,32 +3,27 @@ package dev.hawser.server.gateway.hub;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.server.memory.Size;
-import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareObjects;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves old entries from tails into bases, a slice at a time, so that feeds never wait long behind it. A share is
- * folded in batches because each new base copies the pages that it touches.
+ * Moves old entries from tails into bases. The hub's loop calls it, and the work is done on the loop for copies, so that no feed and no
+ * frame waits behind it. A share is folded in batches because each new base copies the pages that it touches.
  */
 final class TailFolder {
+    private final Loop hub;
+    private final Loop copies;
+    private final Map<HeldShare, Fold> folds = new HashMap<>();
+    private final Workbench onHub = new Workbench();
+    private final Workbench onCopies = new Workbench();
 
-    private final Loop loop;
-    private final Sizes sizes;
-    private final Map<HeldShare, Fold> folds = new LinkedHashMap<>();
-    private final ChangeQueue queue =
-            new ChangeQueue(unused -> Objects.requireNonNull(this.folding).objects());
-    private @Nullable HeldShare folding;
-    private boolean isSlicePosted;
-
-    TailFolder(Loop loop, Sizes sizes) {
-        this.sizes = sizes;
-        this.loop = loop;
+    TailFolder(Loop hub, Loop copies) {
+        this.hub = hub;
+        this.copies = copies;
     }
 
     /** Folds the share's entries up to one time, and forgets its deletes up to another. */
@@ -37,91 +32,74 @@ final class TailFolder {
         if (folds.containsKey(share) || (entries.isEmpty() && !share.remembersDeletes())) {
             return;
         }
-        folds.put(share, new Fold(share, entries, forgetThrough));
-        postSlice();
+        var fold = new Fold(share, entries, forgetThrough);
+        folds.put(share, fold);
+        copies.execute(() -> {
+            HeldShare.Base base = fold.runOnce(onCopies);
+            hub.execute(() -> end(fold, base));
+        });
     }
 
     /**
-     * Finishes the share's fold at once if so many bytes have come behind it. A busy loop takes in any amount of feed for each slice that
-     * it runs. This makes the feed wait instead, and the leader then stops it.
+     * Finishes the share's fold at once if so many bytes have come behind it. The hub can take in a feed faster than it can be folded.
+     * This makes the feed wait instead, and the leader then stops it.
      */
     void finishIfOvertaken(HeldShare share, int limitBytes) {
         Fold fold = folds.get(share);
         if (fold != null && share.entryBytes() - fold.tailBytesAtStart > limitBytes) {
-            while (folds.containsKey(share)) {
-                runSliceOf(fold);
-            }
+            end(fold, fold.runOnce(onHub));
         }
     }
 
-    private void postSlice() {
-        if (!isSlicePosted && !folds.isEmpty()) {
-            isSlicePosted = true;
-            loop.execute(() -> {
-                isSlicePosted = false;
-                folds.values().stream().findFirst().ifPresent(this::runSliceOf);
-                postSlice();
-            });
+    private void end(Fold fold, HeldShare.@Nullable Base base) {
+        if (folds.remove(fold.share, fold) && base != null && !fold.share.isDiscarded()) {
+            fold.share.folded(fold.entries, base);
         }
     }
 
-    private void runSliceOf(Fold fold) {
-        folding = fold.share;
-        if (fold.runSlice(queue, sizes.of(Size.CHANGES_PER_FOLD_SLICE))) {
-            folds.remove(fold.share);
-        }
-        folding = null;
-    }
-
+    /** While it lasts, nothing else touches the share's objects. */
     private static final class Fold {
         private final HeldShare share;
+        private final ShareObjects objects;
         private final Entries entries;
         private final long forgetThrough;
         private final long tailBytesAtStart;
-        private final ByteReader log;
-
-        // What is left of the entry in hand.
-        private int position;
-        private int end;
-        private long time;
+        private HeldShare.@Nullable Base result;
 
         Fold(HeldShare share, Entries entries, long forgetThrough) {
             this.share = share;
+            this.objects = share.objects();
             this.entries = entries;
             this.forgetThrough = forgetThrough;
             this.tailBytesAtStart = share.entryBytes();
-            this.log = entries.encoded().reader();
         }
 
-        /** Does some of the work, and tells whether that was the last of it. */
-        boolean runSlice(ChangeQueue queue, int mostChanges) {
-            if (share.isDiscarded()) {
-                return true;
+        /** Returns the new base, or null if it is no longer wanted. Whichever loop comes first does the work. */
+        synchronized HeldShare.@Nullable Base runOnce(Workbench bench) {
+            if (result == null && !share.isDiscarded()) {
+                bench.apply(entries, objects);
+                objects.forgetDeletesThrough(forgetThrough);
+                result = HeldShare.Base.of(objects);
             }
-            ShareObjects objects = share.objects();
-            foldSome(queue, mostChanges);
-            if (position < end || log.hasMore()) {
-                return false;
-            }
-            objects.forgetDeletesThrough(forgetThrough);
-            share.folded(entries);
-            return true;
+            return result;
         }
+    }
 
-        private void foldSome(ChangeQueue queue, int mostChanges) {
-            byte[] array = entries.encoded().array();
-            for (int changes = 0; changes < mostChanges && (position < end || log.hasMore()); ) {
-                if (position < end) {
-                    position = queue.add(share.tap().share(), time, array, position, end);
-                    changes++;
-                } else {
-                    LogEntry entry = LogEntry.read(log);
-                    time = entry.time();
-                    position = entry.changes().offset();
-                    end = log.position();
+    /** What one loop needs to apply entries. */
+    private static final class Workbench {
+        private @Nullable ShareObjects target;
+        private final ChangeQueue queue = new ChangeQueue(unused -> Objects.requireNonNull(target));
+
+        void apply(Entries entries, ShareObjects objects) {
+            target = objects;
+            for (ByteReader log = entries.encoded().reader(); log.hasMore(); ) {
+                long time = LogEntry.readTime(log);
+                for (int next = log.skipBytes(); next < log.position(); ) {
+                    next = queue.add(0, time, log.array(), next, log.position());
                 }
             }
             queue.flush();
+            target = null;
         }
     }
 }

@@ -1,0 +1,52 @@
+package dev.hawser.server.gateway;
+
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Passes its tasks to another loop, except while a test holds them back. */
+final class HeldLoop implements Loop {
+    private final Loop loop;
+    private final List<Runnable> waiting = new ArrayList<>();
+    private boolean isHeld;
+
+    HeldLoop(Loop loop) {
+        this.loop = loop;
+    }
+
+    void hold() {
+        isHeld = true;
+    }
+
+    void release() {
+        isHeld = false;
+        waiting.forEach(loop::execute);
+        waiting.clear();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (isHeld) {
+            waiting.add(task);
+        } else {
+            loop.execute(task);
+        }
+    }
+
+    @Override
+    public Timer schedule(long delayMicros, Runnable task) {
+        return loop.schedule(delayMicros, () -> execute(task));
+    }
+
+    @Override
+    public long nowMicros() {
+        return loop.nowMicros();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return loop.random();
+    }
+}
