@@ -49,8 +49,15 @@ public final class Gateway {
             List<Loop> laneLoops) {
         this.hubLoop = hubLoop;
         this.loads = new Loads(paths.self(), settings.affinity(), hubLoop::nowMicros, paths.silence());
-        this.hub =
-                new Hub(settings, hubLoop, copiesLoop, clock, paths, catalog, heap, !authenticator.equals(Authenticator.ALLOW_ALL));
+        this.hub = new Hub(
+                settings,
+                hubLoop,
+                copiesLoop,
+                clock,
+                paths,
+                catalog,
+                heap,
+                !authenticator.equals(Authenticator.ALLOW_ALL));
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
         var shared = new Lane.Shared(
                 settings,

@@ -72,7 +72,8 @@ final class RealWorld implements World, AutoCloseable {
     public Loop loop(String name) {
         NettyLoop loop = newLoop(name);
         if (!name.startsWith(BLOCKING_PREFIX)
-                && !Set.of(Server.CHORES_LOOP, Server.COPIES_LOOP, Server.STALLS_LOOP).contains(name)) {
+                && !Set.of(Server.CHORES_LOOP, Server.COPIES_LOOP, Server.STALLS_LOOP)
+                        .contains(name)) {
             mesh.addLoop(loop);
         } else if (name.equals(Server.LOG_LOOP)) {
             mesh.addLogLoop(loop);
