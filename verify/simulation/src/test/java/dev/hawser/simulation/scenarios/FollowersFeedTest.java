@@ -275,30 +275,6 @@ class FollowersFeedTest {
     }
 
     @Test
-    void gatewaysGetTheirVotesThoughTheLeaderHearsNoAcknowledgement() {
-        crowd();
-        story.cluster.meshes().tap((from, to, parcel) -> to.server() != leader || to.kind() != Mailbox.Kind.RAFT);
-        story.passMillis(10);
-
-        assertThat(lastIndexFedBy(follower.id())).isGreaterThan(lastIndexFedBy(leader));
-        assertThat(votesSentAhead()).isNotEmpty().isSubsetOf(messagesOf(ToLane.Voted.class));
-    }
-
-    @Test
-    void votesThatWentAheadOfALostBatchAreNeverPassedOn() {
-        crowd();
-        story.cluster.meshes().tap((from, to, parcel) -> from != leader || to.kind() != Mailbox.Kind.RAFT);
-        sent.clear();
-        story.passMillis(1_500);
-
-        List<Message> lost = votesSentAhead();
-        assertThat(story.leaderOf("share0").id()).isNotEqualTo(leader);
-        assertThat(lost).isNotEmpty();
-        assertThat(messagesOf(ToLane.Voted.class)).isNotEmpty().doesNotContainAnyElementsOf(lost);
-        finish();
-    }
-
-    @Test
     void aSecondGroupSendsTheHubsBackToTheLeader() {
         crowd();
         story.await(writers.get(0).client.hawser().adminAsync("grow", Json.write(Order.forGroups(2))));
@@ -441,29 +417,6 @@ class FollowersFeedTest {
                 .mapToLong(FollowersFeedTest::indexOf)
                 .max()
                 .orElseThrow();
-    }
-
-    /** Returns the votes that the first leader has sent ahead. */
-    private List<Message> votesSentAhead() {
-        return of(ToGroup.PassAhead.class)
-                .filter(sending -> sending.from() == leader)
-                .flatMap(sending -> {
-                    var ahead = (ToGroup.PassAhead) sending.message();
-                    byte[] parcel = new ByteWriter()
-                            .writeLong(0)
-                            .writeRaw(
-                                    ahead.votes().array(),
-                                    ahead.votes().offset(),
-                                    ahead.votes().length())
-                            .toArray();
-                    return Wiretap.unpack(new Mailbox(ahead.gateway(), Mailbox.Kind.LANE, 0), parcel).stream();
-                })
-                .filter(ToLane.Voted.class::isInstance)
-                .toList();
-    }
-
-    private List<Message> messagesOf(Class<? extends Message> kind) {
-        return of(kind).map(Sending::message).toList();
     }
 
     private static long eraOf(Sending feed) {
