@@ -68,6 +68,14 @@ class CountingFollowersTest {
     }
 
     @Test
+    void aFollowerDoesNotCountItselfWhileItsFsyncLasts() {
+        cluster.network().isolate(3);
+        cluster.node(2).walLoop().pauseFor(Micros.ofSeconds(1));
+
+        assertThat(commitsAfterAProposalOf(1)).isZero();
+    }
+
+    @Test
     void theWordOfADeposedLeaderCommitsNothingOfItsSuccessors() {
         List<Packet> words = cluster.network().capture(packet -> packet.to() == 3 && isWord(packet));
         cluster.network().isolate(1);

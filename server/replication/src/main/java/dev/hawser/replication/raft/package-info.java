@@ -9,9 +9,10 @@
  * <p><b>We are its network, its disk and its clock.</b> Every message that a node gets was made by another node, and
  * every entry by a leader. On its way we may do what a network may do, which is to delay, drop or repeat it, and one
  * thing more: we may carry only a slice of an append. Raft's safety rests on no timer, so the timers are ours to run
- * early or late.
+ * early or late. There is one exception: a follower that has counted the majority itself is handed the empty append
+ * by which its leader would tell it ({@code Raft.commitAsFollower}).
  *
- * <p>Safety rests on four things that we add.
+ * <p>Safety rests on five things that we add.
  *
  * <ul>
  *   <li><b>Durability.</b> The library expects its store to block, and a loop must not. So the store returns at once,
@@ -21,7 +22,9 @@
  *   <li><b>A true majority.</b> The library counts all of the leader's log or none of its new entries. So
  *       acknowledgements are held back until the leader's disk or a majority has the entry, and with four or six voters
  *       until a majority has. With fewer than three voters, or while the members change, the leader counts itself only
- *       once all its log is synced. {@code Leadership} is the only place where we count towards a commit.
+ *       once all its log is synced. {@code Leadership} does that.
+ *   <li><b>The followers' own count.</b> The library commits only at the leader. {@code OwnCount} lets a follower do so
+ *       on the leader's word, and is the only other place where we count towards a commit.
  *   <li><b>Checkpoints.</b> The library's snapshots are empty, and only trim its log. We write, send and restore
  *       checkpoints, and then start a new node from the result.
  * </ul>

@@ -8,7 +8,7 @@
  * leaves from the log's loop, straight after the fsync. The entry is committed when a majority has synced it, and no
  * replica's loop ever waits for a disk. Each follower has up to eight appends in flight, or two large ones of about 2
  * MB. Commands are cut into entries of 512 KB. Followers learn of a commit with the next append, or after 2 ms. While
- * they feed gateways they are told at once.
+ * they feed gateways they count the majority themselves if that is two ({@code OwnCount}), and are otherwise told at once.
  *
  * <h2>Elections</h2>
  *

@@ -12,7 +12,7 @@
  * for neither. Grants travel with the votes. If it is paced, or six gateways send commits, or there are ten times as
  * many commits, it is <b>crowded</b>: hubs take the feed, and their lanes' votes, from followers. A follower feeds only
  * what it has applied, and answers no question. A hub leaves it if the feed is 20 ms late for a time that the leader
- * has named, and then prefers any other follower for ten seconds.
+ * has named, and then prefers any other follower for ten seconds. A new leader counts as crowded for a second if the last one was.
  * It also prefers another if its own is often 10 ms late (journal/decisions/store/one-log-feeds.md). Crowded or not, a sole
  * group sends its feed at once only to a gateway where a vote, a turn or a view waits for it. The others get it within
  * 8 ms.
