@@ -79,6 +79,7 @@ Raft, the log and replicas that come back.
 | Page | The question | Status |
 |---|---|---|
 | [giving-raft-back](decisions/replication/giving-raft-back.md) | Can a library run our consensus through its public interfaces, and which one? | current |
+| [counting-followers](decisions/replication/counting-followers.md) | How can a follower know of a commit before its leader, and how is a new leader spared the feeds? | current |
 | [write-ahead-log](decisions/replication/write-ahead-log.md) | How do all of a server's groups share one fast fsync? | current |
 | [votes-and-witnesses](decisions/replication/votes-and-witnesses.md) | Which disks may vote, and who may say that a group has lost commits? | current |
 | [planned-restarts](decisions/replication/planned-restarts.md) | How can a server restart beside a lost one? | current |
@@ -120,7 +121,7 @@ Deciding, commits across groups, turns and the history.
 | [one-log-deciding](decisions/store/one-log-deciding.md) | How can a leader decide without the objects? | current |
 | [one-log-intake](decisions/store/one-log-intake.md) | What does an attempt's way to the leader cost, also in an overload? | current |
 | [one-log-leader](decisions/store/one-log-leader.md) | What does a leader spend beside deciding and applying? | current |
-| [one-log-feeds](decisions/store/one-log-feeds.md) | How can followers feed the gateways, and keep the leader quiet? | current |
+| [one-log-feeds](decisions/store/one-log-feeds.md) | How can followers feed the gateways, and keep the leader quiet? | partly replaced |
 | [one-log-outcomes](decisions/store/one-log-outcomes.md) | When may an outcome be forgotten? | current |
 | [one-log-computed-updates](decisions/store/one-log-computed-updates.md) | What may a leader compute? | current |
 | [one-log-turns](decisions/store/one-log-turns.md) | What do turns cost on one log? | current |

@@ -1,6 +1,6 @@
 # A quiet leader
 
-**Status: current.**
+**Status: partly replaced.** Votes to commit now [travel with their batch](../replication/counting-followers.md), and hubs stay with followers when the leader changes.
 
 ## The problem
 
