@@ -134,7 +134,10 @@ class VotesAheadTest {
             }
             story.passMillis(500);
             story.cluster.meshes().tap((from, to, parcel) -> {
-                words += to.kind() == Mailbox.Kind.RAFT && Envelope.decode(parcel).message() instanceof Synced ? 1 : 0;
+                words += to.kind() == Mailbox.Kind.RAFT
+                                && Envelope.decode(parcel).message() instanceof Synced
+                        ? 1
+                        : 0;
                 Wiretap.unpack(to, parcel).forEach(message -> sent.add(new Sending(from, to, message)));
                 return true;
             });
@@ -167,7 +170,8 @@ class VotesAheadTest {
                     .filter(sending -> sending.from() == leader)
                     .flatMap(sending -> {
                         Slice votes = ((ToGroup.PassAhead) sending.message()).votes();
-                        var parcel = new ByteWriter().writeLong(0).writeRaw(votes.array(), votes.offset(), votes.length());
+                        var parcel =
+                                new ByteWriter().writeLong(0).writeRaw(votes.array(), votes.offset(), votes.length());
                         return Wiretap.unpack(new Mailbox(leader, Mailbox.Kind.LANE, 0), parcel.toArray()).stream();
                     })
                     .filter(ToLane.Voted.class::isInstance)
