@@ -254,7 +254,7 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Says that a turn is next in line, so that the process can get its view up to date. A main session gets it from version 11, for a hot key. */
+    /** Says that a turn on a hot key is next in line, so that the process can get its view up to date. A main session gets it from version 11. */
     @Kind(20)
     record TurnIsNext() implements ToProcess {}
 

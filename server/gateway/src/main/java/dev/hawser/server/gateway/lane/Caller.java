@@ -44,7 +44,7 @@ public interface Caller {
     boolean isBehindOutside(int group, long time);
 
     /** Passes on that the session's turn is next in line, if the process has a use for that. */
-    void onTurnIsNext(boolean isHot);
+    void onTurnIsNext();
 
     /** Tells of a turn whose frame cannot be made yet, if the process may get its view sooner from elsewhere. */
     void grantAhead(ToProcess.TurnGrantedAt grant);

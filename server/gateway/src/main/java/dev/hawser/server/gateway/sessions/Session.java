@@ -501,8 +501,8 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
-    public void onTurnIsNext(boolean isHot) {
-        if (shortcut || (isHot && outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION))) {
+    public void onTurnIsNext() {
+        if (shortcut || outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION)) {
             send(new ToProcess.TurnIsNext());
         }
     }

@@ -37,6 +37,8 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
         }
         // Another server's hub is fed in haste only along with a grant, so a follower holds that until it has the
         // batch.
+        // It must not pass the denial that has led to the turn.
+        voteRoutes.flush();
         var ready = new ToLane.TurnReady(request.id(), request.request(), context.group(), time);
         VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, ready);
         return ahead == null ? null : () -> voteRoutes.send(lane, ready, ahead);
