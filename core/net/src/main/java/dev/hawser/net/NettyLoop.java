@@ -1,5 +1,6 @@
 package dev.hawser.net;
 
+import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.net.channel.Sockets;
@@ -173,6 +174,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
             return () -> scheduled.cancel(false);
         } catch (RejectedExecutionException alreadyClosed) {
             return () -> {};
+        }
+    }
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Nothing but speed rests on it.
+    public void yieldUntil(BooleanSupplier condition, long mostMicros) {
+        long untilMicros = nowMicros() + mostMicros;
+        while (!condition.getAsBoolean() && nowMicros() < untilMicros) {
+            Thread.yield();
         }
     }
 

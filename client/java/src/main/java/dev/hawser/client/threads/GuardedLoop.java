@@ -1,5 +1,6 @@
 package dev.hawser.client.threads;
 
+import java.util.function.BooleanSupplier;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
@@ -40,6 +41,11 @@ public final class GuardedLoop implements Loop {
     @Override
     public long wallMicros() {
         return loop.wallMicros();
+    }
+
+    @Override
+    public void yieldUntil(BooleanSupplier condition, long mostMicros) {
+        loop.yieldUntil(condition, mostMicros);
     }
 
     @Override
