@@ -9,7 +9,7 @@ import type { ToGateway } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Bookmark } from '../wire/bookmark.js';
 import { HotKeys, type ShareKey } from './hot-keys.js';
-import { type AskTurn, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
+import { type AskTurn, type AskTurnIfDenied, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
 
 const MAX_SHORTCUTS = 3;
 const MAX_FOLLOWERS = 2;
@@ -107,8 +107,8 @@ export class Shortcuts implements Surroundings {
   #keepUpWithFollowers(through: number): void {
     this.#followersAwaitEnd = through === 0;
     for (const follower of this.hotKeys.followers) {
-      const shortcut = this.#byGateway.get(follower);
-      if (shortcut?.isReady && !shortcut.isOutdated && this.intake.takesEntriesAhead) shortcut.keepUp(through);
+      const shortcut = this.#readyAt(follower);
+      if (shortcut) shortcut.keepUp(through);
       else if (this.#isMainGateway(follower)) this.connection.send({ kind: 'keepUp', through });
     }
   }
@@ -159,9 +159,30 @@ export class Shortcuts implements Surroundings {
   }
 
   #readyFor(key: ShareKey, claims: AskTurn['claims']): Shortcut | undefined {
-    const shortcut = this.#byGateway.get(this.hotKeys.gatewayOf(key) ?? '');
-    if (!shortcut?.isReady || shortcut.isOutdated || !this.intake.takesEntriesAhead) return undefined;
-    return claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
+    const gateway = this.hotKeys.gatewayOf(key);
+    const shortcut = gateway === undefined ? this.#readyBesideHotKeyIn(key.share) : this.#readyAt(gateway);
+    return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
+  }
+
+  /** The other keys of a hot key's share use its shortcut too, unless their grants would then wait for the process's other shares. */
+  #readyBesideHotKeyIn(share: number): Shortcut | undefined {
+    const hint = this.#byGateway.size === 0 ? undefined : this.hotKeys.all.reverse().find((one) => one.share === share);
+    const shortcut = hint && this.#readyAt(hint.gateway);
+    return shortcut && this.intake.openShares.every((open) => shortcut.shares.includes(open)) ? shortcut : undefined;
+  }
+
+  #readyAt(gateway: string): Shortcut | undefined {
+    const shortcut = this.#byGateway.get(gateway);
+    return shortcut?.isReady && !shortcut.isOutdated && this.intake.takesEntriesAhead ? shortcut : undefined;
+  }
+
+  /** Sends the request that goes ahead of an attempt on the shares, and so chooses the way for that attempt and its turn. */
+  askIfDenied(request: AskTurnIfDenied, shares: readonly number[]): void {
+    for (const share of shares) {
+      const shortcut = this.#readyBesideHotKeyIn(share);
+      if (shortcut && shares.every((used) => shortcut.shares.includes(used))) return shortcut.askIfDenied(request);
+    }
+    this.connection.send(request);
   }
 
   /** Sends a message about a transaction the way that its turn was asked for. */

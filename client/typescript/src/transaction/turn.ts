@@ -96,6 +96,7 @@ export class Turn {
     // A later copy has no request with it.
     if (wasResent || (denial.reason !== 'conflict' && denial.reason !== 'blocked')) this.#ifDenied = 'nothing';
     if (this.#ifDenied === 'asked') this.state = 'asked';
+    else this.calls.shortcuts.stopCarrying(this.id);
   }
 
   onGranted({ turn, rank, limitMicros }: Incoming<'turnGranted'>): void {
@@ -140,12 +141,12 @@ export class Turn {
     this.state = 'none';
     const isFirstTry = this.rank === 0n && this.#claims.length === 0 && !writesNothing && this.longMs === 0;
     this.#ifDenied = isFirstTry ? 'counted' : 'nothing';
-    const { connection, lossRates } = this.calls;
-    const isLikelyToLose = isFirstTry && lossRates.onAttempt(attempt.parts.map(({ share }) => share));
+    const shares = attempt.parts.map(({ share }) => share);
+    const isLikelyToLose = isFirstTry && this.calls.lossRates.onAttempt(shares);
     if (isLikelyToLose && message.length <= MAX_BYTES_TO_ASK_WITH) {
       this.#ifDenied = 'asked';
       this.#measure(runMs);
-      connection.send({ kind: 'askTurnIfDenied', ...this.#nextRequest() });
+      this.calls.shortcuts.askIfDenied({ kind: 'askTurnIfDenied', ...this.#nextRequest() }, shares);
     }
   }
 
