@@ -70,7 +70,7 @@ final class Scenario {
         }
         cluster.meshes().tap((from, to, parcel) -> {
             for (Message message : Wiretap.unpack(to, parcel)) {
-                followersMayFeed |= message instanceof ToHub.Crowded;
+                followersMayFeed |= message instanceof ToHub.Crowded || message instanceof ToGroup.FedBy;
                 if (message instanceof ToHub.Feed feed && !followersMayFeed) {
                     leaders.put(feed.group(), from);
                 } else if (message instanceof ToHub.Latest latest && followersMayFeed) {
