@@ -2,12 +2,12 @@ package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.kernel.commit.Denial;
 import dev.hawser.Outcome;
 import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
@@ -133,7 +133,8 @@ class ShortcutTest extends ClientStory {
     }
 
     private static ToProcess deniedOnEntry(Attempt lost) {
-        return new ToProcess.Denied(lost.id(), lost.number(), 7, new Denial(Denial.Reason.CONFLICT, YARD, Key.of("entry")));
+        return new ToProcess.Denied(
+                lost.id(), lost.number(), 7, new Denial(Denial.Reason.CONFLICT, YARD, Key.of("entry")));
     }
 
     @Test
