@@ -114,7 +114,8 @@ export class Admission {
     this.#limiter.onBack(sentMs, performance.now(), this.#load);
   }
 
-  onDenied(sentMs: number): void {
+  onDenied(sentMs: number, isRival: boolean): void {
+    if (isRival && this.hasBacklog) this.#limiter.onLossInBacklog();
     this.#limiter.onDenied(sentMs, performance.now(), this.#load);
   }
 
