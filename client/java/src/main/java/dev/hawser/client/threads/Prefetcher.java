@@ -35,6 +35,8 @@ public final class Prefetcher {
                     for (int at = Math.min(bytes.length, MOST_ARRAY_BYTES) - 1; at > 0; at -= CACHE_LINE_BYTES) {
                         sum += bytes[at];
                     }
+                } else if (object instanceof long[] longs && longs.length > 0) {
+                    sum += (int) longs[longs.length - 1];
                 }
             }
         }

@@ -270,7 +270,7 @@ final class Diagnosis {
                             .formatted(roundTripMicros / 1_000, allowedMicros / 1_000));
         } else if (calls.isLongWithoutNews(Micros.of(view.age()))
                 || calls.viewLacksAnOverdueCommit()
-                || (obstacle == AbortReason.NOTHING_CHANGED && !call.waitCheck.isConfirmed())) {
+                || (obstacle == AbortReason.NOTHING_CHANGED && !call.waitCheck().isConfirmed())) {
             return staleView();
         }
         return obstacle != null

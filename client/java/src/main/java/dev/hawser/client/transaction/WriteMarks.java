@@ -7,7 +7,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** What a run writes, as the {@link WriteOrder} needs it: the hashes of entries, and of the fields that updates name, each with a mode. */
 final class WriteMarks {
     static final WriteMarks NONE = new WriteMarks();
+
+    private static final Mode[] MODES = Mode.values();
+    private static final int MODE_BITS = 7;
 
     private static final long FACTOR = 0x9E3779B97F4A7C15L;
 
@@ -30,11 +32,15 @@ final class WriteMarks {
         ALONE
     }
 
-    // The loop reads these twice for each call, and another core has written them. So they are an open table, and not a
-    // map of boxes.
-    private long[] hashes = new long[8];
-    private @Nullable Mode[] modes = new Mode[8];
+    // The loop reads these twice for each call, and another core has written them. So they are an open table in one
+    // array. A slot has a hash, whose lowest bits give way to the mode's number from 1, or is 0.
+    private long[] slots = new long[4];
     private int size;
+
+    /** Returns what holds the marks, for prefetching. */
+    Object table() {
+        return slots;
+    }
 
     boolean isEmpty() {
         return size == 0;
@@ -42,8 +48,8 @@ final class WriteMarks {
 
     /** Returns the first slot from this one on that has a mark, or -1. */
     int next(int from) {
-        for (int slot = from; size > 0 && slot < modes.length; slot++) {
-            if (modes[slot] != null) {
+        for (int slot = from; size > 0 && slot < slots.length; slot++) {
+            if (slots[slot] != 0) {
                 return slot;
             }
         }
@@ -51,16 +57,17 @@ final class WriteMarks {
     }
 
     long hashAt(int slot) {
-        return hashes[slot];
+        return slots[slot] & ~MODE_BITS;
     }
 
     Mode modeAt(int slot) {
-        return Objects.requireNonNull(modes[slot]);
+        return MODES[(int) (slots[slot] & MODE_BITS) - 1];
     }
 
     @Nullable
     Mode modeOf(long hash) {
-        return modes[slotOf(hash)];
+        int slot = slotOf(hash);
+        return slots[slot] == 0 ? null : modeAt(slot);
     }
 
     boolean hasAllOf(WriteMarks other) {
@@ -129,33 +136,24 @@ final class WriteMarks {
 
     private void mark(long hash, Mode mode) {
         int slot = slotOf(hash);
-        Mode former = modes[slot];
-        hashes[slot] = hash;
-        modes[slot] = former == null || former == mode ? mode : Mode.ALONE;
-        if (former == null && 4 * ++size > 3 * modes.length) {
-            grow();
-        }
-    }
-
-    private void grow() {
-        long[] formerHashes = hashes;
-        @Nullable Mode[] formerModes = modes;
-        hashes = new long[2 * formerHashes.length];
-        modes = new Mode[hashes.length];
-        for (int from = 0; from < formerHashes.length; from++) {
-            if (formerModes[from] != null) {
-                int slot = slotOf(formerHashes[from]);
-                hashes[slot] = formerHashes[from];
-                modes[slot] = formerModes[from];
+        Mode former = slots[slot] == 0 ? null : modeAt(slot);
+        slots[slot] = hash | ((former == null || former == mode ? mode : Mode.ALONE).ordinal() + 1);
+        if (former == null && 4 * ++size > 3 * slots.length) {
+            long[] marks = slots;
+            slots = new long[2 * marks.length];
+            for (long mark : marks) {
+                if (mark != 0) {
+                    slots[slotOf(mark & ~MODE_BITS)] = mark;
+                }
             }
         }
     }
 
     /** Returns the slot that has the hash, or the free one that would take it. */
     private int slotOf(long hash) {
-        int mask = modes.length - 1;
+        int mask = slots.length - 1;
         int slot = (int) (hash >>> 32) & mask;
-        while (modes[slot] != null && hashes[slot] != hash) {
+        while (slots[slot] != 0 && hashAt(slot) != hash) {
             slot = (slot + 1) & mask;
         }
         return slot;
@@ -171,6 +169,6 @@ final class WriteMarks {
         for (byte next : bytes) {
             mixed = (Long.rotateLeft(mixed, 23) + next) * FACTOR;
         }
-        return mixed;
+        return mixed & ~MODE_BITS;
     }
 }

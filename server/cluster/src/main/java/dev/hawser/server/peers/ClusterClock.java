@@ -27,7 +27,12 @@ public final class ClusterClock {
 
     /** Returns the present, which is never before a time that this server knows to have been logged. */
     public long now() {
-        return Math.max(running(), latestLogged.get());
+        return at(monotonicMicros.getAsLong());
+    }
+
+    /** Does the same for a caller that has just read the monotonic clock. */
+    public long at(long readMicros) {
+        return Math.max(offset.get() + readMicros, latestLogged.get());
     }
 
     /**

@@ -22,7 +22,7 @@ final class AttemptCheck {
      * @throws MalformedException if no working client could have sent it
      */
     static @Nullable Problem problemWith(
-            ToGateway.Submit submit, int bytes, Caller caller, Routes routes, UsedShare[] shares) {
+            ToGateway.Submit submit, int bytes, Caller caller, Routes routes, long nowMicros, UsedShare[] shares) {
         Attempt attempt = submit.attempt();
         if (bytes > Attempt.MAX_BYTES) {
             return new Problem(Code.INVALID, "a commit may take at most " + Attempt.MAX_BYTES + " bytes");
@@ -40,7 +40,7 @@ final class AttemptCheck {
         long highestTime = Math.max(
                 attempt.id().birth(),
                 Math.max(attempt.snapshot(), attempt.acknowledgement().highestTime()));
-        ByteReader.require(!routes.isImpossible(highestTime), "an attempt names a time far in the future");
+        ByteReader.require(!routes.isImpossible(highestTime, nowMicros), "an attempt names a time far in the future");
         if (!caller.identity().owns(attempt.id())) {
             return new Problem(Code.FORBIDDEN, "the transaction's id belongs to another identity");
         }

@@ -32,6 +32,8 @@ final class GroupLoad {
     /** A vote may take so many times as long as usual. */
     private static final int VOTES_OF_MARGIN = 3;
 
+    final int group;
+
     private final Silence silence;
     private final RecentRate rate;
     private final WaitForecast forecast;
@@ -44,7 +46,8 @@ final class GroupLoad {
     private long usualMicros;
     private long newestAnsweredMicros = Long.MIN_VALUE;
 
-    GroupLoad(long nowMicros, Silence silence) {
+    GroupLoad(int group, long nowMicros, Silence silence) {
+        this.group = group;
         this.silence = silence;
         forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);
         rate = new RecentRate(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);

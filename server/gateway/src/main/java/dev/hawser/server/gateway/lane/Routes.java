@@ -144,7 +144,11 @@ public final class Routes {
 
     /** Tells whether a time that a process gives cannot have come from this cluster. */
     public boolean isImpossible(long time) {
-        return time > clock.now() + CLOCK_SLACK_MICROS;
+        return isImpossible(time, loop.nowMicros());
+    }
+
+    public boolean isImpossible(long time, long nowMicros) {
+        return time > clock.at(nowMicros) + CLOCK_SLACK_MICROS;
     }
 
     public static Problem unavailable(int group) {

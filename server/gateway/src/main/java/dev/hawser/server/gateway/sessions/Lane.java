@@ -226,7 +226,7 @@ public final class Lane {
         if (message instanceof ToLane.Voted voted) {
             services.commits().take(voted);
         } else if (message instanceof ToLane.Commits commits) {
-            commits.forEach(services.commits()::take);
+            services.commits().take(commits);
         } else if (message instanceof ToLane.TimeKept kept) {
             services.rounds().take(server, kept);
         } else if (message instanceof ToLane.TimeKeptVia kept) {
