@@ -1,6 +1,6 @@
 # A move to another gateway threw away an answer that was on its way
 
-Reports: K30. Harm: broken promise. State: partly fixed.
+Reports: K30. Harm: broken promise. State: open, without a test.
 
 **Found by** the simulation, when another change drew one more random number. A tester of the first fix found the second cause.
 
@@ -28,16 +28,18 @@ A share that is aside was at first thought to prevent that. It does not: the hel
 
 **Third fix.** A share that is being opened was thought to prevent it too. The hello now leaves it out, and the new session is asked for it again. A download goes on from the point that the hello has named. If a share joins between the hello and the welcome, the process says hello again, up to three times.
 
-*What is left.* A Java process with over 2,048 shares cannot name them all in a hello, and moves as before. So does a process to which a share joins during each of the three tries, or whose link is so slow that it gets catch-ups in place of entries.
+**Fourth fix.** A Java process with over 2,048 shares moved as before, though a gateway takes a hello with 4,096, which is all that a process may have. A hello ahead is now limited only by its bytes, as any other is.
+
+*What is left.* A process moves as before if a share joins during each of the three tries, if its link is so slow that it gets catch-ups in place of entries, or if its token and its shares' ids take over 16,000 bytes.
 
 **Cost.** Such a move may come later, by up to a second before a planned stop. A process that always has such an attempt under way declines a referral after ten seconds, and stays.
 Before a planned stop, its calls wait about a round trip longer. A few calls are refused that would just have committed.
 
 **Test.** `AnswerDuringAMoveTest`, whose stories end as unknown without the fix. In TypeScript, four tests in `routes.test.ts` and one in `slow-link.test.ts`.
-`AnswerDuringAMoveTest.norWhileTheProcessIsOpeningAShare`, the test after it, and the last of `shortcuts.test.ts` failed before the third fix. `norIfItHasThousandsOpen` shows what is left, and is expected to fail.
+`AnswerDuringAMoveTest.norWhileTheProcessIsOpeningAShare`, the test after it, and the last of `shortcuts.test.ts` failed before the third fix. `norIfItHasThousandsOpen` failed before the fourth.
 
 **Review.** A tester ran both clients, from before and after the first fix, through 36 planned stops on real processes, 31 of them with a round trip of 80 ms. Every counter matched its confirmed and resolved commits, no stop took over 2.8 s, and the new clients failed no call with a deadline of 600 ms or more. With 300 ms and that round trip, unknown outcomes fell by about half in TypeScript, and not measurably in Java. They still occurred at two calls a second, and rarely during a referral. That led to the second cause.
 
 Another tester read the later changes, and ran both clients beside those with the first fix alone, with a round trip of 80 ms. Through 9 planned stops on four cores, all 13,031 calls committed, with deadlines of 600 and 1,500 ms. Two runs with 15 stops on two saturated cores left many calls refused or unknown in old and new clients, also outside the stops, so they show no gain. In one, the new TypeScript client had 78 unknown at 1,500 ms against 13, and in the other 168 against 147. Every counter matched in all three.
 
-**For users.** A call whose deadline is only a few round trips can fail if its process changes gateways while it opens one share after another, or has over 2,048.
+**For users.** A call whose deadline is only a few round trips can fail if its process changes gateways while it opens one share after another, or while its link is too slow for its shares' changes.

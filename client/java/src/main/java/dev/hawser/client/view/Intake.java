@@ -1,5 +1,6 @@
 package dev.hawser.client.view;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
@@ -32,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * that come later are trimmed off.
  */
 public final class Intake {
-    /** So many ids leave a hello room for any usual token. */
-    private static final int MAX_NAMED_SHARES = 2_048;
     /** How long the view follows only the main session, after that has sent a catch-up which could not be used. */
     private static final int MAIN_ONLY_TICKS = 120;
 
@@ -95,7 +94,7 @@ public final class Intake {
     /** Returns what starts a second session on some of the open shares, or null if they are none or too many. */
     public ToGateway.@Nullable Hello secondHello(
             long cluster, String token, List<Integer> shares, ToGateway.Hello.Role role) {
-        return shares.isEmpty() || shares.size() > MAX_NAMED_SHARES
+        return shares.isEmpty() || !fitsAHello(token, shares)
                 ? null
                 : new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares, role);
     }
@@ -103,9 +102,15 @@ public final class Intake {
     /** Returns what starts the next main session while the present one goes on, or null unless that could be trimmed like a shortcut. */
     public ToGateway.@Nullable Hello successorsHello(long cluster, String token) {
         List<Integer> shares = sharesToHandOver();
-        return shares == null
+        return shares == null || !fitsAHello(token, shares)
                 ? null
                 : views.offeringDownloads(new ToGateway.Hello(ToGateway.VERSION, cluster, token, received(), shares));
+    }
+
+    private static boolean fitsAHello(String token, List<Integer> shares) {
+        var measured = new ByteWriter().writeString(token);
+        shares.forEach(measured::writeVarint);
+        return shares.isEmpty() || (shares.size() <= ToGateway.MAX_NAMED_SHARES && measured.size() < Views.HELLO_BYTES);
     }
 
     public boolean canHandOverTo(ToGateway.Hello successors) {
@@ -123,7 +128,7 @@ public final class Intake {
         boolean isSteady = received() >= mainOnlyUntilView
                 && !carried.isEmpty()
                 && carried.stream().allMatch(share -> share.standing == Standing.CURRENT);
-        return (held.isEmpty() || isSteady) && held.size() <= MAX_NAMED_SHARES
+        return held.isEmpty() || isSteady
                 ? held.stream().map(share -> share.handle.id()).toList()
                 : null;
     }

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Views {
     /** Beside its bookmarks, a session's first message may have 16 KB. This leaves room for all but the token and the shares. */
-    private static final int HELLO_BYTES = 16_000;
+    static final int HELLO_BYTES = 16_000;
 
     private final Loop loop;
     private final Connection connection;

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A gateway asks a distant process to move, and the next is ready just while an attempt with little time left is on its way. */
 class AnswerDuringAMoveTest {
@@ -114,7 +113,6 @@ class AnswerDuringAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-move-throws-an-answer-away.md", withExceptions = AssertionError.class)
     void norIfItHasThousandsOpen() {
         assertAllCommitInViewDuringAStop(Duration.ofMillis(160), writer -> {
             story.await(writer.client.open(
