@@ -1,11 +1,11 @@
 package dev.hawser.client.view;
 
-import dev.hawser.kernel.bytes.ByteWriter;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.view.LiveShare.Standing;
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.wire.Section;
