@@ -1,5 +1,6 @@
 package dev.hawser.replication.wal;
 
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -75,8 +76,8 @@ record Flush(int version, long sequence, int offset, Slice payload) {
         return flush.putInt(STAMP_BYTES, checksum(array, 0, size)).rewind();
     }
 
-    /** Returns the first intact flush at or after the offset, which is that of a cell. */
-    static @Nullable Flush find(byte[] file, long segment, int fromOffset) {
+    /** Returns the first intact flush at or after the offset, which is that of a cell. Its payload replaces what is in the writer. */
+    static @Nullable Flush find(byte[] file, long segment, int fromOffset, ByteWriter room) {
         ByteBuffer bytes = ByteBuffer.wrap(file);
         if (fromOffset == 0 && file.length >= STAMP_BYTES && bytes.getInt(0) == START_OF_VERSION_1) {
             return new Flush(1, 0, 0, Slice.of(new byte[0]));
@@ -84,7 +85,7 @@ record Flush(int version, long sequence, int offset, Slice payload) {
         for (int at = fromOffset; at <= file.length - CELL_BYTES; at += CELL_BYTES) {
             if (bytes.getInt(at) == ~segment && isIntact(file, segment, at)) {
                 int header = at + STAMP_BYTES;
-                Slice payload = payload(file, at, bytes.getInt(header + LENGTH_AT));
+                Slice payload = payload(file, at, bytes.getInt(header + LENGTH_AT), room);
                 return new Flush(bytes.getInt(header + VERSION_AT), bytes.getLong(header + SEQUENCE_AT), at, payload);
             }
         }
@@ -106,11 +107,11 @@ record Flush(int version, long sequence, int offset, Slice payload) {
         return file.getInt(at + STAMP_BYTES) == checksum(array, at, size);
     }
 
-    private static Slice payload(byte[] file, int at, int length) {
+    private static Slice payload(byte[] file, int at, int length, ByteWriter content) {
         int cells = (int) cells(length);
-        ByteBuffer content = ByteBuffer.allocate(cells * CELL_CONTENT_BYTES);
+        content.rewind().reserve(cells * CELL_CONTENT_BYTES);
         for (int cell = 0; cell < cells; cell++) {
-            content.put(file, at + cell * CELL_BYTES + STAMP_BYTES, CELL_CONTENT_BYTES);
+            content.writeRaw(file, at + cell * CELL_BYTES + STAMP_BYTES, CELL_CONTENT_BYTES);
         }
         return new Slice(content.array(), HEADER_BYTES, length);
     }

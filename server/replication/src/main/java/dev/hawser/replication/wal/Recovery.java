@@ -1,6 +1,7 @@
 package dev.hawser.replication.wal;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.replication.log.Entry;
 import dev.hawser.replication.world.Disk;
@@ -75,8 +76,12 @@ public final class Recovery {
     public static Recovery inspect(Disk disk, Map<Integer, Long> checkpointIndexes) throws IOException {
         var recovery = new Recovery(disk, checkpointIndexes);
         List<Long> numbers = Segments.numbersOn(disk);
+        // Fresh memory would cost more than the reading does.
+        byte[] file = {};
+        var payload = new ByteWriter();
         for (long number : numbers) {
-            recovery.readSegment(number, number == numbers.get(0));
+            file = recovery.readFile(number, file);
+            recovery.readSegment(file, number, number == numbers.get(0), payload);
         }
         // Only the very first segment can be torn with nothing before it.
         recovery.damaged |= recovery.lastSequence == 0 && numbers.stream().anyMatch(number -> number > 1);
@@ -142,10 +147,9 @@ public final class Recovery {
         return lastSequence;
     }
 
-    private void readSegment(long number, boolean isOldest) throws IOException {
-        byte[] file = readFile(number);
+    private void readSegment(byte[] file, long number, boolean isOldest, ByteWriter payload) throws IOException {
         int offset = 0;
-        for (Flush flush = Flush.find(file, number, 0); flush != null; flush = Flush.find(file, number, offset)) {
+        for (Flush flush = Flush.find(file, number, 0, payload); flush != null; flush = Flush.find(file, number, offset, payload)) {
             List<LogRecord> records = decode(flush, number);
             records.forEach(record -> lastStates.put(record.group(), record.state()));
             boolean follows = lastSequence == 0 ? isOldest : flush.sequence() == lastSequence + 1;
@@ -169,11 +173,12 @@ public final class Recovery {
         }
     }
 
-    private byte[] readFile(long number) throws IOException {
+    /** Returns a segment's content, in the given array if that has its length. */
+    private byte[] readFile(long number, byte[] spare) throws IOException {
         try (Disk.File file = disk.open(Segments.name(number))) {
             // A killed process leaves writes that can be read but are not durable yet.
             file.sync();
-            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            byte[] bytes = spare.length == file.size() ? spare : new byte[Math.toIntExact(file.size())];
             file.read(0, ByteBuffer.wrap(bytes));
             return bytes;
         }
@@ -307,7 +312,7 @@ public final class Recovery {
     }
 
     private void setTailAside(long number) throws IOException {
-        byte[] bytes = readFile(number);
+        byte[] bytes = readFile(number, new byte[0]);
         try (Disk.File copy = disk.open(GuardedDisk.nameAside(disk, Segments.name(number)));
                 Disk.File original = disk.open(Segments.name(number))) {
             copy.write(0, ByteBuffer.wrap(bytes));
