@@ -7,7 +7,6 @@ import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.Workpiece;
 import java.util.Arrays;
 import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,14 +55,12 @@ public final class ChangeQueue {
         return change.end();
     }
 
-    /** Takes the changes that some entries make to the chosen shares. Each entry follows its share's number. */
-    public void addEntries(ByteReader in, IntPredicate isChosen) {
-        while (in.hasMore()) {
-            int share = in.readInt();
-            long time = LogEntry.readTime(in);
-            for (int next = in.skipBytes(); next < in.position() && isChosen.test(share); ) {
-                next = add(share, time, in.array(), next, in.position());
-            }
+    /** Takes the changes of the reader's next entry, which follows its share's number. */
+    public void addEntry(ByteReader in) {
+        int share = in.readInt();
+        long time = LogEntry.readTime(in);
+        for (int next = in.skipBytes(); next < in.position(); ) {
+            next = add(share, time, in.array(), next, in.position());
         }
     }
 

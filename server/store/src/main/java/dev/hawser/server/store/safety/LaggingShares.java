@@ -160,8 +160,9 @@ final class LaggingShares {
             ByteReader entries = commits.reader();
             for (ByteReader in = commits.reader(); commit.tryRead(in); ) {
                 recorder.expectCommit(commit, in.array());
-                entries.startOn(in.array(), commit.entriesStart(), commit.end());
-                changes.addEntries(entries, share -> true);
+                for (entries.startOn(in.array(), commit.entriesStart(), commit.end()); entries.hasMore(); ) {
+                    changes.addEntry(entries);
+                }
             }
             changes.flush();
         });
