@@ -139,6 +139,7 @@ Deciding, commits across groups, turns and the history.
 | [leases](decisions/store/leases.md) | How is a lease kept without commits, and who counts its silence? | current |
 | [history](decisions/store/history.md) | How is every commit kept and fed to consumers? | current |
 | [packed-history](decisions/store/packed-history.md) | How few bytes can the history and the checkpoints write? | current |
+| [parallel-restart](decisions/store/parallel-restart.md) | Where does the time of a restart go, and that of the objects' thread? | current |
 | [feed-without-skips](decisions/store/feed-without-skips.md) | What gives way when commits make more history than the disk or the heap can take? | current |
 | [where-the-history-is-whole](decisions/store/where-the-history-is-whole.md) | Who says which history the stores have between them? | current |
 | [deleting-on-the-servers](decisions/store/deleting-on-the-servers.md) | Which mechanisms did not pay, and what did deleting them cost? | current |
