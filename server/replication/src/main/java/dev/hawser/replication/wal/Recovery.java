@@ -149,7 +149,9 @@ public final class Recovery {
 
     private void readSegment(byte[] file, long number, boolean isOldest, ByteWriter payload) throws IOException {
         int offset = 0;
-        for (Flush flush = Flush.find(file, number, 0, payload); flush != null; flush = Flush.find(file, number, offset, payload)) {
+        for (Flush flush = Flush.find(file, number, 0, payload);
+                flush != null;
+                flush = Flush.find(file, number, offset, payload)) {
             List<LogRecord> records = decode(flush, number);
             records.forEach(record -> lastStates.put(record.group(), record.state()));
             boolean follows = lastSequence == 0 ? isOldest : flush.sequence() == lastSequence + 1;

@@ -13,7 +13,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Disks and processors take next to no time here, so all of the wait is the protocol's. */
 class RestartOfAllStoresTest {
     @ParameterizedTest
-    @CsvSource({"1, 3000", "1, 7100", "1, 8300", "1, 12500", "1, 14300", "1, 17700", "1, 40000", "3, 3000", "3, 7700", "3, 20000"})
+    @CsvSource({
+        "1, 3000",
+        "1, 7100",
+        "1, 8300",
+        "1, 12500",
+        "1, 14300",
+        "1, 17700",
+        "1, 40000",
+        "3, 3000",
+        "3, 7700",
+        "3, 20000"
+    })
     void aCallCommitsSoonAfterTheStoresHaveStarted(int groups, int outageMillis) {
         var story = new Scenario(Shape.plain(3, 3, groups), outageMillis);
         var writer = new Writer(story, story.shares);

@@ -36,7 +36,8 @@ final class ParallelReplay {
         for (Executor helper : helpers.subList(0, Math.min(MAX_HELPERS, helpers.size()))) {
             parts.add(new Partition(
                     new SharedTasks(helper),
-                    new ChangeQueue(id -> Objects.requireNonNull(shares.get(id))), new ByteWriter()));
+                    new ChangeQueue(id -> Objects.requireNonNull(shares.get(id))),
+                    new ByteWriter()));
         }
     }
 
@@ -44,7 +45,9 @@ final class ParallelReplay {
     void commit(Slice commits) {
         ByteReader entries = commits.reader();
         for (ByteReader in = commits.reader(); commit.tryRead(in); ) {
-            for (entries.startOn(commits.array(), commit.entriesStart(), commit.end()); entries.hasMore(); entries.skipBytes()) {
+            for (entries.startOn(commits.array(), commit.entriesStart(), commit.end());
+                    entries.hasMore();
+                    entries.skipBytes()) {
                 int start = entries.position();
                 parts.get(partitionOf(entries.readInt())).entryStarts.writeVarint(start);
                 LogEntry.readTime(entries);
@@ -64,7 +67,9 @@ final class ParallelReplay {
     }
 
     void forgetDeletesThrough(long time) {
-        List<List<ShareObjects>> byPartition = parts.stream().<List<ShareObjects>>map(part -> new ArrayList<>()).toList();
+        List<List<ShareObjects>> byPartition = parts.stream()
+                .<List<ShareObjects>>map(part -> new ArrayList<>())
+                .toList();
         shares.forEach((id, share) -> byPartition.get(partitionOf(id)).add(share));
         for (int number = 0; number < parts.size(); number++) {
             List<ShareObjects> own = byPartition.get(number);

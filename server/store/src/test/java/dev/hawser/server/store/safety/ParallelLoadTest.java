@@ -37,7 +37,8 @@ class ParallelLoadTest {
             for (int time = 1; time <= 1 << share % 14; time++) {
                 Key key = Key.of("key" + random.nextInt(5_000));
                 byte[] object = Fields.of("value", new byte[1 + random.nextInt(200)]);
-                state.shareToWrite(share).apply(time % 5 == 0 ? new Change.Delete(key) : new Change.Put(key, object), time);
+                state.shareToWrite(share)
+                        .apply(time % 5 == 0 ? new Change.Delete(key) : new Change.Put(key, object), time);
             }
         }
         return state;
