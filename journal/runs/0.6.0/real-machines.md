@@ -76,3 +76,9 @@ Drivers took 33.6 cores.
 - **With the default heap of 6 GB, the group split while the port was being loaded.** Data was said to take 2,401 MB, where the live heap is 1,600 under load. Two groups then carried the ordinary calls, but the hot classes collapsed.
 
 We had guessed that the waits of the handoff would be the largest part. On slower cores they are lost behind the leader's queue.
+
+## The second visit
+
+### The question
+
+Followers now count the majority, a handoff takes three hops, followers keep warm, overload has one rule, and the 16% are gone. One machine's leader is never the limit, so it cannot say whether the queue there has cleared, or what limits the port next.
