@@ -1,15 +1,14 @@
 import type { UpdateResult } from '../compute/results.js';
 import type { Update } from '../compute/update.js';
 import { KeyOccupiedError } from '../errors.js';
-import { NO_BYTES, readFields, writeFields } from '../kernel/fields.js';
-import { bytesOfKey, type Key, keyOfBytes, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
-import { put, remove, scan, type Tree } from '../kernel/tree.js';
+import { type Key, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/transaction.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import type { ReadContext } from '../view/read-context.js';
 import { SharedCollection } from './collection.js';
+import { elementsAfter, positionsOf } from './list-order.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 
 /**
@@ -83,11 +82,9 @@ export class SharedList<V> extends SharedCollection {
   }
 
   ids(context: ReadContext): string[] {
-    const order = this.stored(context, withPrefix(this.prefix + ListPart.positions)).map(({ object }) =>
-      elementIn(object),
-    );
-    for (const write of this.reader(context).writesTo(this.prefix)) replay(order, write);
-    return order.map(textOfKey);
+    const positions = this.stored(context, positionsOf(this.prefix));
+    const reader = this.reader(context);
+    return elementsAfter(reader.tree, this.prefix, positions, reader.writesTo(this.prefix)).map(textOfKey);
   }
 
   /** Returns the values by id, in the list's order. */
@@ -102,7 +99,7 @@ export class SharedList<V> extends SharedCollection {
 
   size(context: ReadContext): number {
     if (this.reader(context).writesTo(this.prefix).length > 0) return this.ids(context).length;
-    return this.count(context, withPrefix(this.prefix + ListPart.positions));
+    return this.count(context, positionsOf(this.prefix));
   }
 
   protected override get valueRange(): KeyRange {
@@ -135,37 +132,4 @@ export class SharedList<V> extends SharedCollection {
   #element(id: string): Key {
     return this.#valueKey(id).slice(this.prefix.length + 1);
   }
-}
-
-/** The field's first byte is padding, since an id may be empty and a field may not. */
-const elementIn = (position: Uint8Array): Key => keyOfBytes((readFields(position).get('e') ?? NO_BYTES).subarray(1));
-
-/** Returns the objects with a list's positions in the order that some writes lead to. They are numbered anew, and serve only to be read. */
-export function withOrderAfter(tree: Tree, list: Key, writes: readonly Write[]): Tree {
-  const positions = scan(tree, withPrefix(list + ListPart.positions));
-  const order = positions.map(({ object }) => elementIn(object));
-  for (const write of writes) replay(order, write);
-  for (const { key } of positions) tree = remove(tree, key);
-  for (const [place, element] of order.entries()) {
-    const key = list + ListPart.positions + String(place).padStart(10, '0');
-    tree = put(tree, key, writeFields(new Map([['e', bytesOfKey(`\0${element}`)]])));
-  }
-  return tree;
-}
-
-/** Does to an order what the leader will do. Only the leader needs to know how positions are numbered. */
-function replay(order: Key[], write: Write): void {
-  if (write.kind !== 'place' && write.kind !== 'unplace') return;
-  const at = order.indexOf(write.element);
-  if (write.kind === 'unplace') {
-    if (at >= 0) order.splice(at, 1);
-    return;
-  }
-  const isAnchored = write.where === 'before' || write.where === 'after';
-  const hasAnchor = isAnchored && order.includes(write.anchor);
-  if (hasAnchor && write.anchor === write.element) return;
-  if (write.moveOnly && (at < 0 || (isAnchored && !hasAnchor))) return;
-  if (at >= 0) order.splice(at, 1);
-  const end = write.where === 'first' ? 0 : order.length;
-  order.splice(hasAnchor ? order.indexOf(write.anchor) + (write.where === 'after' ? 1 : 0) : end, 0, write.element);
 }

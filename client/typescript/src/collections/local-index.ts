@@ -2,7 +2,7 @@ import { allOf } from '../kernel/selection.js';
 import { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
-import { diff, type Entry, get, type Tree } from '../kernel/tree.js';
+import { diff, type Entry, get, put, remove, scan, type Tree } from '../kernel/tree.js';
 import { describeKey } from '../values/collection-keys.js';
 import { markingAll } from '../values/marks.js';
 import { Decimal } from '../values/types.js';
@@ -31,7 +31,7 @@ export class Index<A, K, V> extends Handle {
   readonly #source: Source<K, V>;
   readonly #attributeOf: (value: V) => A | null | undefined;
   readonly #skipsUnreadable: boolean;
-  readonly #keysByAttribute = new Map<string, Set<Key>>();
+  readonly #entriesByAttribute = new Map<string, Tree>();
   readonly #attributeByKey = new Map<Key, string>();
   readonly #leftOut = new Map<Key, MappingError>();
   #indexed: Tree;
@@ -56,19 +56,15 @@ export class Index<A, K, V> extends Handle {
    */
   find(context: ReadContext, attribute: A): Map<K, V> {
     this.#readAll(this.#moveTo(context));
-    const keys = this.#keysWith(attribute).sort();
-    return markingAll(() => new Map(keys.map((key) => this.#entry(context, key))));
+    const entries = this.#entriesWith(attribute);
+    return markingAll(() => new Map(entries.map(({ key }) => this.#entry(context, key))));
   }
 
   /** Returns the first key and value with the attribute. A hit reads only that entry, and a miss is as for `find`. */
   findAny(context: ReadContext, attribute: A): [K, V] | undefined {
     const reader = this.#moveTo(context);
-    const keys = this.#keysWith(attribute);
-    if (keys.length > 0)
-      return this.#entry(
-        context,
-        keys.reduce((a, b) => (a < b ? a : b)),
-      );
+    const [first] = this.#entriesWith(attribute, 1);
+    if (first) return this.#entry(context, first.key);
     this.#readAll(reader);
     return undefined;
   }
@@ -87,10 +83,8 @@ export class Index<A, K, V> extends Handle {
 
   /** @internal Returns the keys with the attribute, each with a function that decodes its value anew. */
   decoders(context: ReadContext, attribute: A): Map<K, () => V> {
-    const { tree } = this.#moveTo(context);
-    const entries = this.#keysWith(attribute)
-      .sort()
-      .map((key) => ({ key, object: get(tree, key)! }));
+    this.#moveTo(context);
+    const entries = this.#entriesWith(attribute).map(({ key, object }) => ({ key, object }));
     return new Map(
       entries.map((entry) => [this.#source.keyAt(entry.key), this.#source.decode.bind(this.#source, entry)]),
     );
@@ -109,8 +103,8 @@ export class Index<A, K, V> extends Handle {
     );
   }
 
-  #keysWith(attribute: A): Key[] {
-    return [...(this.#keysByAttribute.get(contentOf(attribute)) ?? [])];
+  #entriesWith(attribute: A, limit?: number): Entry[] {
+    return scan(this.#entriesByAttribute.get(contentOf(attribute)), this.#source.range, limit);
   }
 
   #entry(context: ReadContext, key: Key): [K, V] {
@@ -139,7 +133,7 @@ export class Index<A, K, V> extends Handle {
       const content = contentOf(attribute);
       this.#revision++;
       this.#attributeByKey.set(key, content);
-      this.#keysByAttribute.set(content, (this.#keysByAttribute.get(content) ?? new Set()).add(key));
+      this.#entriesByAttribute.set(content, put(this.#entriesByAttribute.get(content), key, object));
     } catch (cause) {
       this.#leftOut.set(key, cause instanceof MappingError ? cause : new MappingError(share, describeKey(key), cause));
     }
@@ -151,9 +145,9 @@ export class Index<A, K, V> extends Handle {
     if (content === undefined) return;
     this.#revision++;
     this.#attributeByKey.delete(key);
-    const keys = this.#keysByAttribute.get(content)!;
-    keys.delete(key);
-    if (keys.size === 0) this.#keysByAttribute.delete(content);
+    const others = remove(this.#entriesByAttribute.get(content), key);
+    if (others) this.#entriesByAttribute.set(content, others);
+    else this.#entriesByAttribute.delete(content);
   }
 }
 

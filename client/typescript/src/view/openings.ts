@@ -3,6 +3,7 @@ import { after, Moment } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError } from '../errors.js';
 import { KeyRanges } from '../kernel/key-ranges.js';
+import { entryOf } from '../kernel/maps.js';
 import { MalformedError } from '../kernel/reader.js';
 import { refused } from '../outcomes.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -60,6 +61,7 @@ export class Openings {
   /** No range is dropped while there are any. They cannot be told of that, so their own copies would keep what has gone. */
   readonly watchers = new Set<object>();
   readonly #waiting = new Set<Opening>();
+  readonly #waitingByName = new Map<string, Set<Opening>>();
   readonly #askedFor = new Set<string>();
   /** The handles on each share that have been given out and not closed. */
   readonly #users = new Map<string, Set<Hold>>();
@@ -92,7 +94,7 @@ export class Openings {
     return new Promise((resolve, reject) => {
       const end = (result: Error | Hold[]) => {
         clearTimeout(timer);
-        if (!this.#waiting.delete(opening)) return;
+        if (!this.#stopWaiting(opening)) return;
         if (!(result instanceof Error)) return resolve(result);
         this.#closeUnwanted(names);
         reject(result);
@@ -110,9 +112,20 @@ export class Openings {
       };
       let timer = after(timeoutMs, expire);
       this.#waiting.add(opening);
+      for (const name of opening.names) entryOf(this.#waitingByName, name, () => new Set()).add(opening);
       this.#advance(opening);
       if (opening.perhapsStale.size > 0) this.connection.probeEarly();
     });
+  }
+
+  #stopWaiting(opening: Opening): boolean {
+    if (!this.#waiting.delete(opening)) return false;
+    for (const name of opening.names) {
+      const others = this.#waitingByName.get(name)!;
+      others.delete(opening);
+      if (others.size === 0) this.#waitingByName.delete(name);
+    }
+    return true;
   }
 
   /** Takes one more handle on ranges that another handle has, however old its copy is, and also if it is unavailable. */
@@ -145,8 +158,8 @@ export class Openings {
   onProgress({ point, keysLeft }: Incoming<'progress'>): void {
     const name = this.views.keepDownload(point);
     if (name === undefined) return;
-    for (const opening of this.#waiting) {
-      if (!opening.names.includes(name) || keysLeft >= (opening.fewestKeysLeft.get(name) ?? Infinity)) continue;
+    for (const opening of this.#waitingByName.get(name) ?? []) {
+      if (keysLeft >= (opening.fewestKeysLeft.get(name) ?? Infinity)) continue;
       opening.fewestKeysLeft.set(name, keysLeft);
       opening.allowedMs = Math.max(opening.allowedMs, opening.began.elapsedMs() + opening.timeoutMs);
     }
@@ -186,7 +199,7 @@ export class Openings {
   }
 
   #isArriving({ names }: Opening): boolean {
-    return this.views.joiningShares.some((name) => names.includes(name));
+    return names.some((name) => this.views.isJoining(name));
   }
 
   #frameMs({ began }: Opening): number {
@@ -267,7 +280,7 @@ export class Openings {
     for (const name of opening.names) {
       const copy = this.#settledCopyOf(name);
       if (!copy || copy.ranges.covers(opening.ranges) || this.connection.isUnavailable(copy.id)) continue;
-      const askers = [...this.#waiting].filter(({ names }) => names.includes(name));
+      const askers = this.#waitingByName.get(name) ?? [];
       const wanted = KeyRanges.union([...askers, ...(this.#users.get(name) ?? [])].map(({ ranges }) => ranges));
       // The old copy must stay current until the new one is whole.
       const both = KeyRanges.union([wanted, copy.ranges]);
@@ -321,7 +334,7 @@ export class Openings {
     this.beforeAsking();
     for (const name of names) this.#askedFor.add(name);
     for (const name of names) this.narrowings.set(name, opening.ranges);
-    for (const { perhapsStale } of this.#waiting) for (const name of names) perhapsStale.delete(name);
+    for (const name of names) this.#waitingByName.get(name)?.forEach(({ perhapsStale }) => perhapsStale.delete(name));
     const onEnd = (reply: Incoming<'opened'> | Error) => {
       for (const name of names) this.#askedFor.delete(name);
       if (reply instanceof Error) {
@@ -340,9 +353,8 @@ export class Openings {
   }
 
   #closeUnwanted(names: readonly string[]): void {
-    const awaited = new Set([...this.#waiting].flatMap((opening) => opening.names));
     for (const name of names) {
-      if (!this.#users.has(name) && !awaited.has(name)) this.#close(name);
+      if (!this.#users.has(name) && !this.#waitingByName.has(name)) this.#close(name);
     }
   }
 }

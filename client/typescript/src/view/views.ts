@@ -61,6 +61,7 @@ export class Views {
   readonly #stagedNeeds = new Map<number, KeyRanges>();
   readonly #stagedCommits: [TransactionId, share: number][] = [];
   readonly #stagedCatchUps = new Set<number>();
+  readonly #idsByName = new Map<string, number>();
   readonly #received = new Map<number, ShareCopy>();
   /** The shares that snapshots leave out. Those that are neither received nor staged are aside. */
   readonly #unavailable = new Map<number, ShareAside>();
@@ -100,20 +101,20 @@ export class Views {
     return [...this.#received.keys()];
   }
 
-  /** The names of the shares that the next frame brings for the first time, or brings back. */
-  get joiningShares(): string[] {
-    return [...this.#staged].filter(([id]) => !this.#received.has(id)).map(([, { identity }]) => identity.name);
+  /** Tells whether the next frame brings a share for the first time, or brings it back. */
+  isJoining(name: string): boolean {
+    const id = this.#idsByName.get(name);
+    return id !== undefined && this.#staged.has(id) && !this.#received.has(id);
   }
 
   /** The ids of the shares that the session has, by name, with those that are aside, or whose first copy is still to come. */
-  sessionShares(): Map<string, number> {
-    const shares = new Map([...this.#received, ...this.#staged].map(([id, { identity }]) => [identity.name, id]));
-    for (const [id, { copy }] of this.#unavailable) shares.set(copy.name, id);
-    return shares;
+  sessionShares(): ReadonlyMap<string, number> {
+    return this.#idsByName;
   }
 
   /** Expects a copy of the share in the next frame. */
   join(id: number, name: string, generation: number, ranges = KeyRanges.ALL): void {
+    this.#idsByName.set(name, id);
     this.#staged.set(id, { identity: new ShareIdentity(name, generation), tree: undefined, ranges });
   }
 
@@ -146,6 +147,7 @@ export class Views {
   }
 
   drop(id: number, name: string): void {
+    this.#idsByName.delete(name);
     this.#staged.delete(id);
     this.#stagedNeeds.delete(id);
     this.#received.delete(id);
@@ -164,6 +166,8 @@ export class Views {
   }
 
   dropStaged(): void {
+    for (const [id, { identity }] of this.#staged)
+      if (!this.#received.has(id) && !this.#unavailable.has(id)) this.#idsByName.delete(identity.name);
     this.#staged.clear();
     this.#stagedNeeds.clear();
     this.#stagedCommits.length = 0;

@@ -1,4 +1,4 @@
-import { withOrderAfter } from '../collections/list.js';
+import { withOrderAfter } from '../collections/list-order.js';
 import { countIn, matches } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
 import { get, put } from '../kernel/tree.js';
