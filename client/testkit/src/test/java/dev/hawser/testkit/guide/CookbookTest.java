@@ -67,6 +67,9 @@ class CookbookTest {
     @Test
     void feed() throws OutcomeUnknownException {
         hawser.run(tx -> yard.delete(tx, "A-12"));
+        try (Lease<String> lease = hawser.lease(share.map("controllers", String.class), "QC1", Duration.ofSeconds(5))) {
+            hawser.run(tx -> lease.acquire(tx, "controller-7"));
+        }
 
         hawser.createFeed("billing", "yard/*");
 
@@ -76,7 +79,9 @@ class CookbookTest {
             batch = feed.next();
             for (FeedCommit commit : batch.commits()) {
                 for (FeedChange change : commit.changes()) {
-                    bill(change.key(), change.before(Container.class), change.after(Container.class));
+                    if (change.collection().equals("slots")) {
+                        bill(change.key(), change.before(Container.class), change.after(Container.class));
+                    }
                 }
             }
             feed.acknowledge(batch.position());

@@ -11,6 +11,7 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.List;
 
@@ -32,9 +33,11 @@ public final class Mirror {
         }
         try (Hawser hawser = Hawser.connect(arguments[0]);
                 Connection database = DriverManager.getConnection(arguments[1])) {
+            limitSilence(database);
             database.setAutoCommit(false);
             Feed feed = openFeed(hawser);
             feed.seek(loadPosition(database, feed.position()));
+            database.commit();
             while (true) {
                 String from = feed.position();
                 FeedBatch batch = feed.next();
@@ -44,6 +47,14 @@ public final class Mirror {
                 // The cluster's warnings go by this.
                 feed.acknowledge(batch.position());
             }
+        }
+    }
+
+    /** A machine that vanishes closes no connection. Its locks would stop its successor for hours, and a vanished database would stop it. */
+    private static void limitSilence(Connection database) throws SQLException {
+        database.setNetworkTimeout(Runnable::run, (int) Duration.ofMinutes(5).toMillis());
+        try (Statement sql = database.createStatement()) {
+            sql.execute("SET idle_in_transaction_session_timeout = '10s'");
         }
     }
 

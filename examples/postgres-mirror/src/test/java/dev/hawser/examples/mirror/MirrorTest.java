@@ -11,6 +11,7 @@ import dev.hawser.SharedMap;
 import dev.hawser.TransactionOptions;
 import dev.hawser.launch.ChildJvm;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.Signals;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -165,6 +166,36 @@ class MirrorTest {
 
             assertThat(mirrors).hasSizeGreaterThanOrEqualTo(4);
             assertThat(rows(sql)).isEqualTo(moves.get());
+        } finally {
+            mirrors.forEach(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    void aMirrorThatGoesSilentAmidItsTransactionMakesWayForItsSuccessor(@TempDir Path folder) throws Exception {
+        List<Process> mirrors = new ArrayList<>();
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1));
+                Connection database = DriverManager.getConnection(url);
+                Statement sql = database.createStatement()) {
+            Hawser planner = cluster.connect();
+            SharedMap<String, Mirror.Container> slots = planner.create("yard/A").map("slots", Mirror.Container.class);
+            ChildJvm mirror =
+                    ChildJvm.of(Mirror.class, cluster.addresses(), url).logTo(folder.resolve("mirror.log"));
+            planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU1")));
+            awaitRows(1, sql, mirror, mirrors);
+
+            // It is stopped when it has locked its position, and waits to add the row.
+            sql.execute("BEGIN; LOCK moves");
+            planner.run(tx -> slots.put(tx, "b", new Mirror.Container("MSKU2")));
+            while (!sql.executeQuery("SELECT FROM pg_locks WHERE NOT granted").next()) {
+                Thread.sleep(50);
+            }
+            Signals.freeze(mirrors.get(0).pid());
+            sql.execute("COMMIT");
+            mirrors.add(mirror.start());
+            awaitRows(2, sql, mirror, mirrors);
+
+            assertThat(rows(sql)).containsExactly("MSKU1 null yard/A:a", "MSKU2 null yard/A:b");
         } finally {
             mirrors.forEach(Process::destroyForcibly);
         }
