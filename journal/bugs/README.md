@@ -435,6 +435,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
 | [A share that has left for a group which a forced directory has lost is stuck](a-share-that-left-for-a-lost-group-is-stuck.md) | none | hang | fixed |
 | [While the provider of keys is silent, one client with an unknown key locks everybody out](a-silent-key-provider-locks-out-good-tokens.md) | none | hang | fixed |
+| [A mirror whose machine vanishes blocks its successor](a-vanished-mirror-blocks-its-successor.md) | a tester | hang | fixed |
 | [Abandoned copies fill a leader's table](abandoned-copies-fill-a-leaders-table.md) | K27, seed 1051002349 | hang | fixed |
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
@@ -457,12 +458,15 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
 | [Behind nginx, the HTTP feed delivers nothing](nginx-holds-back-the-http-feed.md) | a tester | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
+| [Optimistic edits of a long list freeze the page](optimistic-list-edits-freeze-the-page.md) | a tester | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
 | [A process waits for minutes beside a store that it can reach](slow-search-for-a-reachable-server.md) | K9 P9 | hang | fixed |
 | [With one node down, `helm upgrade` stops the last server, and the cluster stays down](the-charts-repair-job-stops-the-last-server.md) | issue 61 | hang | fixed |
+| [The cookbook's billing consumer stops for good at the first lease](the-cookbooks-feed-stops-at-a-lease.md) | a tester | hang | fixed |
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
+| [Opening shares with one call each costs the square of their number in TypeScript](typescript-opens-cost-their-square.md) | a tester | hang | fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
@@ -667,6 +671,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
 | [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
+| [TypeScript's `findAny` walks through every match](typescript-findany-walks-every-match.md) | a tester | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
