@@ -37,6 +37,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Queue<Consumer<Throwable>> deathListeners = new ConcurrentLinkedQueue<>();
     private final Queue<Runnable> flushes = new ArrayDeque<>();
     private final Runnable runFlushes = this::runFlushes;
+    private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
+    private final Runnable runFirst = this::runFirst;
     private boolean flushesPosted;
     private volatile @Nullable Thread thread;
     private volatile boolean closed;
@@ -55,7 +57,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
             return made;
         };
         this.eventLoop =
-                Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFlushes) : plainLoop(threads);
+                Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFirst, runFlushes) : plainLoop(threads);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.
@@ -139,6 +141,21 @@ public final class NettyLoop implements Loop, AutoCloseable {
             }
         } catch (RejectedExecutionException closedMeanwhile) {
             // A closed loop drops its tasks, as a stopped process would.
+        }
+    }
+
+    @Override
+    public void executeFirst(Runnable task) {
+        if (!closed) {
+            first.add(task);
+            execute(runFirst);
+        }
+    }
+
+    /** Runs the tasks that may go first, and are waiting now. A handler calls it between two messages, on this loop. */
+    public void runFirst() {
+        for (int left = first.isEmpty() ? 0 : first.size(); left > 0; left--) {
+            runGuarded(first.remove());
         }
     }
 

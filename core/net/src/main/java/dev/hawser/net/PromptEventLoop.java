@@ -17,16 +17,18 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
     private static final long PASS_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
+    private final Runnable beforeTask;
     private final Runnable afterPass;
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
-    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
-        return new PromptEventLoop(threads, onFailure, afterPass);
+    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+        return new PromptEventLoop(threads, onFailure, beforeTask, afterPass);
     }
 
-    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable afterPass) {
+    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
+        this.beforeTask = beforeTask;
         this.afterPass = afterPass;
     }
 
@@ -52,6 +54,7 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
 
     private void runGuarded(Runnable task) {
         try {
+            beforeTask.run();
             task.run();
         } catch (Throwable failure) {
             onFailure.accept(failure);

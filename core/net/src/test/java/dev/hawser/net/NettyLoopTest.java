@@ -72,6 +72,25 @@ class NettyLoopTest {
     }
 
     @Test
+    void tasksThatGoFirstPassTheOthersInTheirOwnOrder() throws Exception {
+        loop.execute(() -> {
+            loop.execute(() -> events.add("ordinary"));
+            loop.executeFirst(() -> events.add("first"));
+            loop.executeFirst(() -> events.add("second"));
+        });
+
+        assertThat(List.of(events.take(), events.take(), events.take())).containsExactly("first", "second", "ordinary");
+    }
+
+    @Test
+    void endlessWorkThatGoesFirstStarvesNoOtherTask() throws Exception {
+        loop.executeFirst(this::workFirstForever);
+        loop.schedule(1_000, () -> events.add("timer"));
+
+        assertThat(events.take()).isEqualTo("timer");
+    }
+
+    @Test
     void manyClientsShareAFewLoopsThatEndWithTheLastClient() throws Exception {
         List<NettyLoop> leased =
                 Stream.generate(ClientLoops::acquire).limit(200).toList();
@@ -80,6 +99,10 @@ class NettyLoopTest {
         leased.forEach(ClientLoops::release);
         assertThat(leased.get(0).eventLoop().awaitTermination(20, TimeUnit.SECONDS))
                 .isTrue();
+    }
+
+    private void workFirstForever() {
+        loop.executeFirst(this::workFirstForever);
     }
 
     private void workForever() {

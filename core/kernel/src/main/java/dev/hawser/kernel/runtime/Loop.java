@@ -27,6 +27,14 @@ public interface Loop extends Executor {
     @Override
     void execute(Runnable task);
 
+    /**
+     * Does the same, but the task may pass the other tasks and the messages that wait. Such tasks keep their order among themselves. It is for
+     * the few that a whole queue of callers waits for.
+     */
+    default void executeFirst(Runnable task) {
+        execute(task);
+    }
+
     /** Runs the task once the delay has passed. Any thread may call it. */
     Timer schedule(long delayMicros, Runnable task);
 

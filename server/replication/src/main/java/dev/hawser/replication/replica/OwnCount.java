@@ -37,7 +37,7 @@ final class OwnCount {
         Position before = onOwnDisk;
         onOwnDisk = before.max(new Position(term, index));
         if (before.isBefore(onLeadersDisk)) {
-            context.post(() -> {});
+            context.loop.executeFirst(() -> context.step(() -> {}));
         }
     }
 

@@ -30,6 +30,11 @@ final class TermLoop implements Loop {
     }
 
     @Override
+    public void executeFirst(Runnable task) {
+        loop.executeFirst(withinTerm(task));
+    }
+
+    @Override
     public Timer schedule(long delayMicros, Runnable task) {
         return loop.schedule(delayMicros, withinTerm(task));
     }

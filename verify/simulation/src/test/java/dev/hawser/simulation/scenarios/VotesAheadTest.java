@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message.Synced;
 import dev.hawser.replication.world.Mailbox;
@@ -29,8 +30,8 @@ class VotesAheadTest {
     @Test
     void gatewaysGetTheirVotesThoughTheLeaderHearsNoAcknowledgement() {
         var crowd = new Crowd(3, NEWEST);
-        crowd.story.cluster.meshes().tap((from, to, parcel) -> !crowd.isAcknowledgement(to));
-        crowd.story.passMillis(10);
+        crowd.story.cluster.meshes().tap((from, to, parcel) -> !crowd.isAcknowledgement(to) || crowd.votesSentAhead().isEmpty());
+        crowd.story.passMillis(20);
 
         assertThat(crowd.votesSentAhead()).isNotEmpty().isSubsetOf(crowd.votes());
     }
@@ -117,7 +118,7 @@ class VotesAheadTest {
         private final List<Sending> sent = new ArrayList<>();
 
         Crowd(int voters, int version) {
-            story = new Scenario(Shape.plain(voters, voters, 1), 1, version);
+            story = new Scenario(Shape.plain(voters, voters, 1).with(ReplicationSettings.defaults()), 1, version);
             while (story.cluster.gateways().size() < 6) {
                 SimulatedServer gateway = story.cluster.addServer(false, true);
                 gateway.install(new Versions(Versions.CLUSTER.oldest(), version));

@@ -53,7 +53,12 @@ final class Inbox {
         return post(loop, from, message, onMalformed);
     }
 
-    /** Does the same, but lets the inbox's loop sleep on for a moment. It must always be called on the same other loop. */
+    /** Does the same, but lets the message pass those of other servers. */
+    boolean postFirst(int from, byte[] message, Consumer<MalformedException> onMalformed) {
+        return post(loop::executeFirst, from, message, onMalformed);
+    }
+
+    /** Queues a message, but lets the inbox's loop sleep on for a moment. It must always be called on the same other loop. */
     boolean postUnhurried(Loop caller, int from, byte[] message, Consumer<MalformedException> onMalformed) {
         if (!isWakePlanned) {
             isWakePlanned = true;

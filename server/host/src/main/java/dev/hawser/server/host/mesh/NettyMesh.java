@@ -169,7 +169,7 @@ public final class NettyMesh implements Mesh {
         int tag = Tags.of(to.kind(), to.number());
         if (to.server() == self) {
             Inbox inbox = inboxes.get(tag);
-            if (inbox != null && !inbox.post(self, message, NettyMesh::onOwnMessageMalformed)) {
+            if (inbox != null && !postOwn(inbox, to, message)) {
                 counters.dropped().increment();
             }
             return;
@@ -183,6 +183,13 @@ public final class NettyMesh implements Mesh {
         } else {
             write(sender, to, message.length, outbound -> outbound.send(tag, message));
         }
+    }
+
+    /** A hot key's writers reach its leader through that server's own lanes, and a busy leader takes milliseconds for a pass of its loop. */
+    private boolean postOwn(Inbox inbox, Mailbox to, byte[] message) {
+        return to.kind() == Mailbox.Kind.GROUP
+                ? inbox.postFirst(self, message, NettyMesh::onOwnMessageMalformed)
+                : inbox.post(self, message, NettyMesh::onOwnMessageMalformed);
     }
 
     private static void onOwnMessageMalformed(MalformedException malformed) {

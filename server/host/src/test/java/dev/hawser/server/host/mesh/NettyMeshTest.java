@@ -31,6 +31,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -90,6 +91,37 @@ class NettyMeshTest {
             assertThat(delivery.message()).isEqualTo(message);
             assertThat(delivery.loop()).isSameAs(two.loops.get(2));
         }
+    }
+
+    @Test
+    void aServersOwnMessageForAGroupPassesThoseThatWaitInASocket() throws Exception {
+        open(two, 1);
+        sendUntilRouted();
+        two.mesh.open(Mailbox.Kind.GROUP, 1, two.loops.get(1), (from, message) -> {
+            delivered.add(new Delivery(from, message, NettyLoop.current()));
+            if (message[0] == 0) {
+                two.mesh.send(group(2, 1), new byte[] {2});
+            }
+        });
+
+        one.loops.get(1).execute(() -> {
+            one.mesh.send(group(2, 1), new byte[] {0});
+            one.mesh.send(group(2, 1), new byte[] {1});
+        });
+
+        assertThat(Stream.of(delivered.take(), delivered.take(), delivered.take()).map(Delivery::from))
+                .containsExactly(1, 2, 1);
+    }
+
+    /** Sends to the first group until no message is passed from one loop to another. */
+    private void sendUntilRouted() throws InterruptedException {
+        long misrouted;
+        do {
+            misrouted = two.mesh.counters().misrouted().sum();
+            one.loops.get(1).execute(() -> one.mesh.send(group(2, 1), new byte[] {9}));
+            delivered.take();
+            Thread.sleep(10);
+        } while (two.mesh.counters().misrouted().sum() > misrouted);
     }
 
     @Test
@@ -182,7 +214,7 @@ class NettyMeshTest {
     void aStuckMailboxDropsWhatDoesNotFit() {
         open(one, 1);
         var stuck = new CompletableFuture<Void>();
-        one.loops.get(1).execute(stuck::join);
+        one.loops.get(1).executeFirst(stuck::join);
 
         byte[] megabyte = new byte[1 << 20];
         IntStream.range(0, 200).forEach(unused -> one.mesh.send(group(1, 1), megabyte));

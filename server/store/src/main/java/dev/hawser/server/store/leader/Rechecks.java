@@ -28,6 +28,7 @@ final class Rechecks {
 
     void run() {
         long startMicros = context.nowMicros();
+        isPosted = false;
         departures.recheck();
         turns.endOverdue();
         scheduler.retryWaiting();
@@ -44,8 +45,9 @@ final class Rechecks {
         } else if (!isPosted) {
             isPosted = true;
             context.loop().execute(() -> {
-                isPosted = false;
-                run();
+                if (isPosted) {
+                    run();
+                }
             });
         }
     }
