@@ -56,8 +56,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
             thread = made;
             return made;
         };
-        this.eventLoop =
-                Sockets.HAS_IO_HANDLERS ? PromptEventLoop.create(threads, onFailure, runFirst, runFlushes) : plainLoop(threads);
+        this.eventLoop = Sockets.HAS_IO_HANDLERS
+                ? PromptEventLoop.create(threads, onFailure, runFirst, runFlushes)
+                : plainLoop(threads);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.

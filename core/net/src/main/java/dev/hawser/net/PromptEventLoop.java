@@ -21,11 +21,13 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
     private final Runnable afterPass;
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
-    static SingleThreadEventLoop create(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+    static SingleThreadEventLoop create(
+            ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
         return new PromptEventLoop(threads, onFailure, beforeTask, afterPass);
     }
 
-    private PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+    private PromptEventLoop(
+            ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
         this.beforeTask = beforeTask;

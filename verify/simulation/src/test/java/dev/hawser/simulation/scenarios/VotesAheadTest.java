@@ -30,7 +30,11 @@ class VotesAheadTest {
     @Test
     void gatewaysGetTheirVotesThoughTheLeaderHearsNoAcknowledgement() {
         var crowd = new Crowd(3, NEWEST);
-        crowd.story.cluster.meshes().tap((from, to, parcel) -> !crowd.isAcknowledgement(to) || crowd.votesSentAhead().isEmpty());
+        crowd.story
+                .cluster
+                .meshes()
+                .tap((from, to, parcel) ->
+                        !crowd.isAcknowledgement(to) || crowd.votesSentAhead().isEmpty());
         crowd.story.passMillis(20);
 
         assertThat(crowd.votesSentAhead()).isNotEmpty().isSubsetOf(crowd.votes());

@@ -109,7 +109,8 @@ class NettyMeshTest {
             one.mesh.send(group(2, 1), new byte[] {1});
         });
 
-        assertThat(Stream.of(delivered.take(), delivered.take(), delivered.take()).map(Delivery::from))
+        assertThat(Stream.of(delivered.take(), delivered.take(), delivered.take())
+                        .map(Delivery::from))
                 .containsExactly(1, 2, 1);
     }
 
