@@ -12,7 +12,8 @@
  *       attaches a frame with the latest writes. The holder runs its body again and commits. Turns are advice in a
  *       leader's memory, and only promise 6 rests on them. If a share moves, the gateway queues the waiting ones in its
  *       new group, at their ranks. In a share where over 15% of its attempts lose, a process sends the request along
- *       with the attempt, and the leader queues it as it says no. A lane keeps all its waiting turns with one message.
+ *       with the attempt, and the leader queues it as it says no. If the loser is quick, and its keys are not hot and have no queue, the leader
+ *       only gives it a fresh view, and it queues if it loses again (journal/decisions/client/entries-by-shortcut.md). A lane keeps all its waiting turns with one message.
  *   <li><b>Bound each turn.</b> A <b>lease</b> ends a turn that is not used. The process asks for about twice what it
  *       needs, usually 20 ms in all, and for twice as much after each turn that it loses. A long transaction doubles
  *       only what it adds for the way. The operator sets the limit, a second by default. The leader keeps the lease of

@@ -391,6 +391,29 @@ class TurnsTest {
         assertThat(granted).containsExactly(slow.id());
     }
 
+    @Test
+    void aQuickFirstLoserGetsAFreshViewAndNoTicket() {
+        Attempt lost = increment();
+        group.commit(group.attempt(put(HOT)));
+
+        assertThat(waive(lost, LEASE_MICROS)).isTrue();
+
+        assertThat(granted).containsExactly(lost.id());
+        assertThat(grantedTime).isEqualTo(group.state().last());
+        assertThat(turns.holdOff(increment(), false)).isNull();
+    }
+
+    @Test
+    void notSoIfItIsSlowOrSomebodyQueuesForItsKeys() {
+        assertThat(waive(increment(), LIMIT_MICROS)).isFalse();
+        queue(increment());
+        assertThat(waive(increment(), LEASE_MICROS)).isFalse();
+    }
+
+    private boolean waive(Attempt lost, long leaseMicros) {
+        return turns.waive(lane, requestOf(lost, Scope.ONE_GROUP, leaseMicros, Long.MAX_VALUE, Claim.of(lost)), lost);
+    }
+
     /** Has holders come one after the other, each of which is back after so long. */
     private void useTurns(int count, long micros) {
         for (int turn = 0; turn < count; turn++) {
@@ -542,20 +565,11 @@ class TurnsTest {
     }
 
     private void queue(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
-        turns.queue(
-                lane,
-                new ToGroup.QueueForTurn(
-                        0,
-                        attempt.id(),
-                        1,
-                        attempt.rank(),
-                        scope,
-                        false,
-                        leaseMicros,
-                        LIMIT_MICROS,
-                        patienceMicros,
-                        "",
-                        claims));
+        turns.queue(lane, requestOf(attempt, scope, leaseMicros, patienceMicros, claims));
         turns.grantReady();
+    }
+
+    private static ToGroup.QueueForTurn requestOf(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
+        return new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), scope, false, leaseMicros, LIMIT_MICROS, patienceMicros, "", claims);
     }
 }
