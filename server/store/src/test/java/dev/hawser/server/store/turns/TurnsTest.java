@@ -569,7 +569,19 @@ class TurnsTest {
         turns.grantReady();
     }
 
-    private static ToGroup.QueueForTurn requestOf(Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
-        return new ToGroup.QueueForTurn(0, attempt.id(), 1, attempt.rank(), scope, false, leaseMicros, LIMIT_MICROS, patienceMicros, "", claims);
+    private static ToGroup.QueueForTurn requestOf(
+            Attempt attempt, Scope scope, long leaseMicros, long patienceMicros, List<Claim> claims) {
+        return new ToGroup.QueueForTurn(
+                0,
+                attempt.id(),
+                1,
+                attempt.rank(),
+                scope,
+                false,
+                leaseMicros,
+                LIMIT_MICROS,
+                patienceMicros,
+                "",
+                claims);
     }
 }
