@@ -3,6 +3,7 @@ import { Connection } from '../src/connection/connection.js';
 import { type Socket, urlOf } from '../src/connection/socket.js';
 import type { Tokens } from '../src/connection/tokens.js';
 import { Writer } from '../src/kernel/writer.js';
+import * as optionals from '../src/wire/optional-fields.js';
 
 const HOSTS = ['a:1', 'b:1', 'c:1', 'd:1', 'e:1', 'f:1'];
 const TWENTY = Array.from({ length: 20 }, (_, i) => `gateway-${i}:1`);
@@ -11,6 +12,7 @@ const [HELLO, SHORTCUT_HELLO, LEAVE, STAY, VERSIONS_OF_HELLO] = [1, 13, 16, 17, 
 const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS, OUT_OF_TOUCH] = [15, 18, 19, 30, 61];
 const TRY_ELSEWHERE = 9;
 const KEEP_LEASE = 121;
+const [URGENT, SOUGHT] = [1, 2];
 
 interface Link {
   url: string;
@@ -25,6 +27,8 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   vi.useFakeTimers();
   const links: Link[] = [];
   const [frozen, refusing, lacking] = [new Set<string>(), new Set<string>(), new Set<string>()];
+  /** The gateways that the next welcomes name as their senders. */
+  const behind: string[] = [];
   const openSocket = (url: string): Socket => {
     const listeners = new Map<string, (event: { data: unknown }) => void>();
     const link: Link = {
@@ -43,7 +47,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
       if (refusing.has(link.host)) link.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('cut off'));
       else if (link.packets.length === 1)
         link.say(
-          new Writer()
+          welcomeBy(behind.shift())
             .byte(1)
             .i64(42n)
             .varint(0)
@@ -89,12 +93,58 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
   const first = links[0]!;
   const others = hosts.filter((host) => host !== first.host);
   const present = () => links.findLast((link) => link.isOpen && link.packets[0]?.[0] === HELLO)?.host;
-  return { connection, links, first, others, present, frozen, refusing, lacking, calls };
+  return { connection, links, first, others, present, frozen, refusing, lacking, calls, behind };
 }
 
 const pass = (ms: number) => vi.advanceTimersByTimeAsync(ms);
 const naming = (kind: number, hosts: string[]) => new Writer().byte(kind).list(hosts, (out, host) => out.string(host));
 const hasSent = (link: Link, kind: number) => link.packets.some((packet) => packet[0] === kind);
+
+function welcomeBy(gateway: string | undefined): Writer {
+  const out = new Writer();
+  optionals.write(out, [[1, gateway === undefined ? undefined : (field) => field.string(gateway)]]);
+  return out;
+}
+
+function referral(flag: number, hosts: string[]): Writer {
+  const out = new Writer();
+  optionals.write(out, [[flag, (field) => field.bool(true)]]);
+  return out.byte(REFERRAL).list(hosts, (list, host) => list.string(host));
+}
+
+test('a process that has just moved leaves a gateway that is slow', async () => {
+  const { links, first, others, present } = await start();
+  first.say(naming(REFERRAL, [others[2]!]));
+  await pass(500);
+  expect(present()).toBe(others[2]);
+
+  links.at(-1)!.say(referral(URGENT, [first.host]));
+  await pass(500);
+  expect(present()).toBe(first.host);
+});
+
+test('behind a load balancer, a process dials until the gateway that is sought welcomes it', async () => {
+  const { links, first, calls, behind } = await start(['balancer:1']);
+  calls.haveCurrentShares = true;
+  behind.push('a:1', 'b:1', 'c:1', 'a:1', 'c:1');
+  first.say(referral(SOUGHT, ['c:1']));
+  await pass(1000);
+
+  expect(links.map((link) => link.isOpen)).toEqual([false, false, false, false, false, true]);
+  expect(links.at(-1)!.packets[0]![0]).toBe(HELLO);
+});
+
+test('a process whose address always leads to the same gateway stays, and does not look again for long', async () => {
+  const { links, first, behind } = await start(['mapped:1']);
+  behind.push(...Array<string>(10).fill('a:1'));
+  first.say(referral(SOUGHT, ['c:1']));
+  await pass(120_000);
+  expect(hasSent(first, STAY)).toBe(true);
+  first.say(referral(SOUGHT, ['c:1']));
+  await pass(1000);
+
+  expect(links.map((link) => link.isOpen)).toEqual([true, false, false, false, false]);
+});
 
 test('a referred process moves only once the next gateway has its shares, and then rests', async () => {
   const { links, first, others, present, lacking } = await start();

@@ -142,6 +142,11 @@ export class Addresses {
     return hosts.flatMap((host) => this.#urls.filter((url) => hostOf(url) === host));
   }
 
+  /** Returns the given address that follows another, which may be the same one. */
+  givenAfter(url: string): string {
+    return this.#urls[(this.#urls.indexOf(url) + 1) % this.#urls.length]!;
+  }
+
   /** Takes the order in which the present gateway would have them tried. */
   rank(hosts: readonly string[], present: string): void {
     const rankOf = (url: string) => (hosts.includes(hostOf(url)) ? hosts.indexOf(hostOf(url)) : hosts.length);

@@ -498,7 +498,7 @@ export class Connection {
     } else if (message.kind === 'closing') {
       this.#chooser.onNotice(session);
     } else if (message.kind === 'referral') {
-      this.#chooser.onReferral(message.gateways);
+      this.#chooser.onReferral(message, session);
     } else if (message.kind === 'fallbacks') {
       this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
@@ -521,7 +521,10 @@ export class Connection {
   /** A gateway keeps only those of the given addresses that it knows, so it is told them again when it knows of more. */
   #onGateways(gateways: readonly string[]): void {
     if (this.learnsGateways) this.#addresses.learn(gateways);
-    if (this.urls.some((url) => url !== this.url)) this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
+    // A lone address that is no gateway's own may be a load balancer's.
+    const mayLeadElsewhere = gateways.length > 0 && this.#addresses.given(gateways).length === 0;
+    if (mayLeadElsewhere || this.urls.some((url) => url !== this.url))
+      this.send({ kind: 'mayMove', gateways: this.#addresses.hosts });
   }
 
   #onGoodbye({ problem }: Incoming<'goodbye'>): void {

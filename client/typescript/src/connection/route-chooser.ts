@@ -19,6 +19,9 @@ const MOST_PULSES_AFTER_NOTICE = 4;
 export const MAX_NAMED_SHARES = 2048;
 /** A share that joins meanwhile spoils a successor's hello. After so many, the process moves with a break. */
 const MOST_SUCCESSORS = 3;
+/** Once the process's addresses have led so often to the same wrong gateway, they probably lead to none of those that are sought. */
+const MOST_MEETINGS = 4;
+const RESTS_AFTER_SEEKING_IN_VAIN = 10;
 
 const REASONS = {
   silence: 'it does not answer, and another does',
@@ -65,6 +68,9 @@ interface Search {
   readonly reason: Reason;
   readonly unasked: string[];
   readonly candidates: Set<Session>;
+  /** The gateways to be found behind the given addresses, or none if any will do. */
+  readonly sought: readonly string[];
+  readonly meetingsByGateway: Map<string, number>;
   ticks: number;
   probes: number;
   probedAtMs: number;
@@ -162,8 +168,10 @@ export class RouteChooser {
     this.#begin('notice', this.addresses.allBut(present.url));
   }
 
-  onReferral(hosts: readonly string[]): void {
-    this.#begin('referral', this.#ticks >= this.#declinesUntilTick ? this.addresses.given(hosts) : []);
+  onReferral({ gateways, urgent, sought }: Incoming<'referral'>, present: Session): void {
+    if (!urgent && this.#ticks < this.#declinesUntilTick) this.#begin('referral', []);
+    else if (sought) this.#begin('referral', [this.addresses.givenAfter(present.url)], gateways);
+    else this.#begin('referral', this.addresses.given(gateways));
   }
 
   onSessionEnded(): void {
@@ -240,7 +248,7 @@ export class RouteChooser {
     else if (this.traveller.heldShares().length <= MAX_NAMED_SHARES) this.#begin('unserved', [url]);
   }
 
-  #begin(reason: Reason, unasked: string[]): void {
+  #begin(reason: Reason, unasked: string[], sought: readonly string[] = []): void {
     this.#end(reason);
     // Most likely the group is down, and every gateway would copy its neighbour's healthy shares in vain.
     const onlyAsks = reason === 'sharesOutOfReach' && this.#outOfReach().length < this.traveller.heldShares().length;
@@ -256,6 +264,8 @@ export class RouteChooser {
       reason,
       unasked,
       candidates: new Set<Session>(),
+      sought,
+      meetingsByGateway: new Map<string, number>(),
       onlyAsks,
       probedAtMs: 0,
       roundTripMs: 0,
@@ -313,11 +323,14 @@ export class RouteChooser {
       this.#drop(search, candidate);
     } else if (message.kind === 'welcome') {
       candidate.isWelcomed = true;
-      if (search.succession) this.#succeed(search, search.succession, candidate, message);
+      const met = message.gateway ?? '';
+      if (search.sought.length > 0 && !search.sought.includes(met)) this.#seekFurther(search, candidate, met);
+      else if (search.succession) this.#succeed(search, search.succession, candidate, message);
       else this.#onWelcome(search, candidate);
     } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
       const succession = isAsked(search) ? this.traveller.succession() : undefined;
       if (succession) {
+        search.meetingsByGateway.clear();
         search.unasked.unshift(candidate.url);
         return this.#drop(search, candidate, succession);
       }
@@ -327,6 +340,17 @@ export class RouteChooser {
       search.unasked.unshift(candidate.url);
       this.#drop(search, candidate);
     }
+  }
+
+  #seekFurther(search: Search, candidate: Session, met: string): void {
+    const meetings = (search.meetingsByGateway.get(met) ?? 0) + 1;
+    search.meetingsByGateway.set(met, meetings);
+    if (meetings >= MOST_MEETINGS) {
+      this.#declinesUntilTick = this.#ticks + RESTS_AFTER_SEEKING_IN_VAIN * REFERRAL_REST_TICKS;
+    } else {
+      search.unasked.push(this.addresses.givenAfter(candidate.url));
+    }
+    this.#drop(search, candidate, search.succession && this.traveller.succession());
   }
 
   #onWelcome(search: Search, candidate: Session): void {

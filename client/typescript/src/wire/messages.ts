@@ -475,7 +475,7 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
 }
 
 export type ToProcess =
-  | { kind: 'welcome'; cluster: bigint; owner: bigint; time: number; gateways: string[]; commitLimit: number; version?: number }
+  | { kind: 'welcome'; cluster: bigint; owner: bigint; time: number; gateways: string[]; commitLimit: number; version?: number; gateway?: string }
   | { kind: 'goodbye'; problem: Problem }
   | { kind: 'failed'; request: number; problem: Problem }
   | { kind: 'opened'; request: number; shares: number[]; generations: number[] }
@@ -493,7 +493,7 @@ export type ToProcess =
   | { kind: 'hotKey'; share: number; key: values.Key; gateway: string; followers?: string[] }
   | { kind: 'adopted'; request: number }
   | { kind: 'closing' }
-  | { kind: 'referral'; gateways: string[] }
+  | { kind: 'referral'; gateways: string[]; urgent?: boolean; sought?: boolean }
   | { kind: 'turnIsNext' }
   | { kind: 'excerpt'; runs: Run[] }
   | { kind: 'groups'; shares: number[]; groups: number[] }
@@ -529,9 +529,9 @@ export function readToProcess(input: Reader): ToProcess {
   const kind = input.byte();
   switch (kind) {
     case 1:
-      return { kind: 'welcome', cluster: input.i64(), owner: input.bigVarint(), time: input.varint(), gateways: input.list((input) => input.string()), commitLimit: input.varint() };
+      return { kind: 'welcome', cluster: input.i64(), owner: input.bigVarint(), time: input.varint(), gateways: input.list((input) => input.string()), commitLimit: input.varint(), gateway: optionals.get(optional, 1, (input) => input.string()) };
     case 120:
-      return { kind: 'welcome', version: input.varint(), cluster: input.i64(), owner: input.bigVarint(), time: input.varint(), gateways: input.list((input) => input.string()), commitLimit: input.varint() };
+      return { kind: 'welcome', version: input.varint(), cluster: input.i64(), owner: input.bigVarint(), time: input.varint(), gateways: input.list((input) => input.string()), commitLimit: input.varint(), gateway: optionals.get(optional, 1, (input) => input.string()) };
     case 2:
       return { kind: 'goodbye', problem: readProblem(input) };
     case 3:
@@ -567,7 +567,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 18:
       return { kind: 'closing' };
     case 19:
-      return { kind: 'referral', gateways: input.list((input) => input.string()) };
+      return { kind: 'referral', gateways: input.list((input) => input.string()), urgent: optionals.get(optional, 1, (input) => input.oneOf([false, true])), sought: optionals.get(optional, 2, (input) => input.oneOf([false, true])) };
     case 20:
       return { kind: 'turnIsNext' };
     case 21:

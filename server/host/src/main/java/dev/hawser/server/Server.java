@@ -78,7 +78,7 @@ import org.slf4j.LoggerFactory;
  *   <li>{@code hub} and {@code lane-N}: the gateway, with {@code copies} behind them;
  *   <li>{@code disk-chores}: saving the directory, the clock and what the witnesses know;
  *   <li>{@code shadow}: a follower's practice at leading;
- *   <li>{@code stalls}: finding out whether a store gets its processor time;
+ *   <li>{@code stalls}: finding out whether the server gets its processor time;
  *   <li>{@code chores}: whatever else is slow and rare. It never touches the disk, so operators are answered while that hangs.
  * </ul>
  */
@@ -174,7 +174,7 @@ public final class Server {
         heartbeats = new Heartbeats(
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
-        stalls = new StallMeter(self.store() ? world.loop(STALLS_LOOP) : loop, settings.silence());
+        stalls = new StallMeter(world.loop(STALLS_LOOP), settings.silence());
         roundTrips = new RoundTrips(control, courier, stalls);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
@@ -416,8 +416,8 @@ public final class Server {
         witnesses.start(this::reconcile);
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
+        timers.add(stalls.start());
         if (history != null) {
-            timers.add(stalls.start());
             history.start(Objects.requireNonNull(host)::fail);
         }
         if (gateway != null) {
@@ -522,7 +522,9 @@ public final class Server {
     }
 
     private Heartbeats.Fitness fitness() {
-        boolean takesProcesses = gateway != null && isReady();
+        boolean takesProcesses = gateway != null && isReady() && !gateway.isSlow();
+        boolean tellsStalls = gateway != null && catalog.clusterVersion() >= ToServer.Ping.STALLS_VERSION;
+        int stalledPercent = tellsStalls ? stalls.recentPercent() : 0;
         int load = gateway == null ? 0 : gateway.load();
         List<Integer> forked = host == null ? List.of() : host.forkedGroups();
         return replicas == null
@@ -530,7 +532,7 @@ public final class Server {
                         || !isDiskWorking()
                         || control.copy().fork() != null
                 ? new Heartbeats.Fitness(
-                        false, List.of(), takesProcesses, load, heapWatch.level(), forked, heap.room(), 0)
+                        false, List.of(), takesProcesses, load, heapWatch.level(), forked, heap.room(), 0, stalledPercent)
                 : new Heartbeats.Fitness(
                         true,
                         replicas.fitToLead(),
@@ -539,7 +541,7 @@ public final class Server {
                         heapWatch.level(),
                         forked,
                         heap.room(),
-                        replicas.loopDelayMicros());
+                        replicas.loopDelayMicros(), stalledPercent);
     }
 
     /** See {@link Heap#roomForArrivals}. Any thread may call it. */

@@ -103,7 +103,8 @@ final class ServerCatalog implements Catalog {
                         member.address(),
                         member.store(),
                         loads.containsKey(member.id()),
-                        loads.getOrDefault(member.id(), 0)))
+                        loads.getOrDefault(member.id(), 0),
+ control.paths().liveness().stalledPercentOfGateway(member.id()).orElse(GatewayLoad.DOWN)))
                 .toList();
     }
 

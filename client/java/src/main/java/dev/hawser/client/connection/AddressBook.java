@@ -245,6 +245,11 @@ final class AddressBook {
         }
     }
 
+    /** Returns the given address that follows another, which may be the same one. */
+    String givenAfter(String address) {
+        return given.get((given.indexOf(address) + 1) % given.size());
+    }
+
     boolean isGiven(String address) {
         return given.contains(address);
     }

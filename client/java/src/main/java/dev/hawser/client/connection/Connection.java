@@ -476,7 +476,7 @@ public final class Connection {
         } else if (message instanceof ToProcess.Closing && chooser != null) {
             chooser.onNotice();
         } else if (message instanceof ToProcess.Referral referral && chooser != null) {
-            chooser.onReferral(referral.gateways());
+            chooser.onReferral(referral);
         } else if (message instanceof ToProcess.OutOfTouch named && chooser != null) {
             chooser.onOutOfTouch(named.gateways());
             farSide.setGateways(addresses().allBut(from.address()).stream()
@@ -530,7 +530,9 @@ public final class Connection {
         if (settings.learnsGateways()) {
             addresses().learn(gateways);
         }
-        if (!settings.addresses().equals(List.of(from.address()))) {
+        // A lone address that is no gateway's own may be a load balancer's.
+        boolean mayLeadElsewhere = !gateways.isEmpty() && !gateways.contains(from.address());
+        if (mayLeadElsewhere || !settings.addresses().equals(List.of(from.address()))) {
             send(new ToGateway.MayMove(settings.addresses()));
         }
     }

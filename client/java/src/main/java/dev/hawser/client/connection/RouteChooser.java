@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,6 +26,11 @@ final class RouteChooser {
 
     /** A share that joins meanwhile spoils a successor's hello. After so many, the process moves with a break. */
     private static final int MOST_SUCCESSORS = 3;
+
+    /** Once the process's addresses have led so often to the same wrong gateway, they probably lead to none of those that are sought. */
+    private static final int MOST_MEETINGS = 4;
+
+    private static final int RESTS_AFTER_SEEKING_IN_VAIN = 10;
 
     /** Why another gateway is looked for. */
     private enum Reason {
@@ -162,19 +168,19 @@ final class RouteChooser {
     }
 
     /** An address that the process was not given may be meant for others. */
-    void onReferral(List<String> gateways) {
+    void onReferral(ToProcess.Referral referral) {
         // An upload would have to start again, and a gateway that is not told the shares ahead would stall the view.
         boolean isCheap = !present.isCongested()
                 && (connection.holdsNothing()
                         || !connection.helloAhead().shares().isEmpty());
-        boolean follows = isCheap && loop.nowMicros() >= memory.declinesUntilMicros;
-        begin(
-                Reason.REFERRAL,
-                follows
-                        ? gateways.stream()
-                                .filter(connection.addresses()::isGiven)
-                                .toList()
-                        : List.of());
+        long now = loop.nowMicros();
+        if (!isCheap || (!referral.urgent() && now < memory.declinesUntilMicros)) {
+            begin(Reason.REFERRAL, List.of());
+        } else if (referral.sought()) {
+            begin(Reason.REFERRAL, List.of(connection.addresses().givenAfter(present.address())), referral.gateways());
+        } else {
+            begin(Reason.REFERRAL, referral.gateways().stream().filter(connection.addresses()::isGiven).toList());
+        }
     }
 
     /** Tells whether new attempts must wait for the next session, so that those under way are the last that this one has to answer. */
@@ -305,8 +311,12 @@ final class RouteChooser {
     }
 
     private void begin(Reason reason, List<String> addresses) {
+        begin(reason, addresses, List.of());
+    }
+
+    private void begin(Reason reason, List<String> addresses, List<String> sought) {
         end(reason);
-        var search = new Search(reason, addresses);
+        var search = new Search(reason, addresses, sought);
         searches.put(reason, search);
         search.askNext();
     }
@@ -338,7 +348,13 @@ final class RouteChooser {
         /** Whether the candidate is an ordinary session, which becomes the main one with its welcome. */
         private boolean isSuccessor;
 
-        Search(Reason reason, List<String> addresses) {
+        /** The gateways to be found behind the given addresses, or none if any will do. */
+        private final List<String> sought;
+
+        private final Map<String, Integer> meetingsByGateway = new HashMap<>();
+
+        Search(Reason reason, List<String> addresses, List<String> sought) {
+            this.sought = sought;
             this.reason = reason;
             unasked = new ArrayDeque<>(addresses);
         }
@@ -402,6 +418,8 @@ final class RouteChooser {
             }
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
+            } else if (message instanceof ToProcess.Welcome welcome && !sought.isEmpty() && !sought.contains(welcome.gateway())) {
+                seekFurther(candidate, welcome.gateway());
             } else if (message instanceof ToProcess.Welcome welcome && isSuccessor) {
                 onSuccessorWelcomed(candidate, welcome);
             } else if (message instanceof ToProcess.Welcome) {
@@ -420,12 +438,27 @@ final class RouteChooser {
                     isSuccessor = successors != null;
                     leavingUntilTicks = 0;
                     onlyAsks = false;
+                    meetingsByGateway.clear();
                     candidate.close();
                     candidates.remove(candidate);
                     dialAhead(candidate.address(), successors != null ? successors : connection.helloAhead());
                 } else if (!waitsForAnswer()) {
                     switchTo(candidate);
                 }
+            }
+        }
+
+        private void seekFurther(Session candidate, String met) {
+            candidate.close();
+            candidates.remove(candidate);
+            ToGateway.Hello hello = isSuccessor ? connection.helloOfSuccessor() : connection.helloAhead();
+            if (meetingsByGateway.merge(met, 1, Integer::sum) >= MOST_MEETINGS) {
+                memory.declinesUntilMicros = loop.nowMicros() + RESTS_AFTER_SEEKING_IN_VAIN * tuning.referralRestMicros();
+                giveUp();
+            } else if (hello == null) {
+                giveUp();
+            } else {
+                dialAhead(connection.addresses().givenAfter(candidate.address()), hello);
             }
         }
 

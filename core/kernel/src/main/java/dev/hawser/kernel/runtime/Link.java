@@ -25,6 +25,11 @@ public interface Link {
     /** Sends what it can without waiting, and closes. The listener hears nothing more. */
     void close();
 
+    /** Tells whether both ends are parts of one server, so that the client could reach no other. */
+    default boolean isInner() {
+        return false;
+    }
+
     /** Returns where the other end is, for people to read. */
     default String remoteAddress() {
         return "an unknown address";

@@ -38,6 +38,7 @@ public sealed interface ToProcess extends Message {
      * @param gateways the addresses of the cluster's gateways
      * @param commitLimit as in {@link CommitLimit}
      * @param version the session's version, or 0 if that is the oldest that the hello has named
+     * @param gateway this gateway's own address
      */
     @Kind(1)
     record Welcome(
@@ -46,10 +47,11 @@ public sealed interface ToProcess extends Message {
             long time,
             List<String> gateways,
             int commitLimit,
-            @Longer(value = 120, first = true) int version)
+            @Longer(value = 120, first = true) int version,
+ @OptionalField(1) String gateway)
             implements ToProcess {
         public Welcome(long cluster, long owner, long time, List<String> gateways) {
-            this(cluster, owner, time, gateways, Attempt.MAX_BYTES, 0);
+            this(cluster, owner, time, gateways, Attempt.MAX_BYTES, 0, "");
         }
     }
 
@@ -218,9 +220,20 @@ public sealed interface ToProcess extends Message {
     @Kind(18)
     record Closing() implements ToProcess {}
 
-    /** Asks the process to move to the first of some gateways that will have it, or else to send {@code Stay}. */
+    /**
+     * Asks the process to move to the first of some gateways that will have it, or else to send {@code Stay}.
+     *
+     * @param urgent whether this gateway is slow, so that the process should move even if it has just done so
+     * @param sought whether the process must find them behind its own addresses, by their {@code Welcome}
+     */
     @Kind(19)
-    record Referral(List<String> gateways) implements ToProcess {}
+    record Referral(List<String> gateways, @OptionalField(1) boolean urgent, @OptionalField(2) boolean sought) implements ToProcess {
+        public static final int SOUGHT_VERSION = 11;
+
+        public Referral(List<String> gateways) {
+            this(gateways, false, false);
+        }
+    }
 
     /** Gives the order in which to try the gateways if this session is lost. The first ones hold some of the process's shares already. */
     @Kind(30)

@@ -6,6 +6,7 @@ import dev.hawser.server.memory.Room;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -152,6 +153,12 @@ public final class Liveness {
             }
         }
         return loads;
+    }
+
+    /** Returns what the last heartbeat of a gateway that is up has said of its stalls. */
+    public OptionalInt stalledPercentOfGateway(int server) {
+        Heard heard = ifUp(server);
+        return heard == null ? OptionalInt.empty() : OptionalInt.of(heard.heartbeat().stalledPercent());
     }
 
     /** Returns the highest level of the heap of any server that is up, and at least the given one. */

@@ -52,6 +52,7 @@ public sealed interface ToServer extends Message {
      * @param forkedGroups the groups that it has stopped, as they went on without confirmed commits
      * @param era the era of its copy's version
      * @param loopDelayMicros how long work has lately waited for the busiest of its replicas' loops
+     * @param stalledPercent for what part of the last two seconds it has stood still, if it is a gateway
      */
     @Kind(2)
     record Alive(
@@ -66,7 +67,8 @@ public sealed interface ToServer extends Message {
             List<Integer> forkedGroups,
             @Fixed long era,
             Room room,
-            int loopDelayMicros)
+            int loopDelayMicros,
+            @OptionalField(1) int stalledPercent)
             implements ToServer {}
 
     /** Asks for a server's copy of the directory, less what the sender's revision of the shares has. */

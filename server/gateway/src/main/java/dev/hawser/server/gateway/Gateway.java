@@ -132,6 +132,11 @@ public final class Gateway {
         return loads.ownLoad();
     }
 
+    /** Tells whether it sends its processes away, as it gets far less of the time than other gateways. Any thread may call it. */
+    public boolean isSlow() {
+        return loads.isSlow();
+    }
+
     /** Takes the latest news of all the cluster's gateways, by server, to refer processes by. Any thread may call it. */
     public void hear(List<GatewayLoad> gateways) {
         loads.hear(gateways);

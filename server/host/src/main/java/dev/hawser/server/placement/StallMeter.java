@@ -3,6 +3,7 @@ package dev.hawser.server.placement;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.Timer;
+import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -20,11 +21,17 @@ public final class StallMeter {
 
     private static final int AVERAGED_SAMPLES = 128;
 
+    /** Two seconds. In less, a host that withholds a tenth of the time now and then looks like one that withholds a third. */
+    private static final int RECENT_SAMPLES = 100;
+
     private final Loop loop;
     private final long periodMicros;
     private final long graceMicros;
     private final AtomicInteger met = new AtomicInteger();
     private final AtomicInteger missed = new AtomicInteger();
+    private final BitSet recentlyMissed = new BitSet(RECENT_SAMPLES);
+    private int nextSample;
+    private volatile int recentPercent;
     private volatile long wakingMicros;
     private volatile boolean isStopped;
 
@@ -46,6 +53,11 @@ public final class StallMeter {
         return 100 * late / Math.max(1, late + met.getAndSet(0));
     }
 
+    /** Returns the part of the last two seconds, in percent. Any thread may call it. */
+    public int recentPercent() {
+        return recentPercent;
+    }
+
     /** Returns how long a thread usually takes to wake, apart from the stalls. Any thread may call it. */
     long wakingMicros() {
         return wakingMicros;
@@ -63,7 +75,13 @@ public final class StallMeter {
         long passed = lateMicros / periodMicros + 1;
         int inTime = lateMicros % periodMicros <= graceMicros ? 1 : 0;
         met.addAndGet(inTime);
-        missed.addAndGet((int) Math.min(passed - inTime, MOST_MISSED_AT_ONCE));
+        int late = (int) Math.min(passed - inTime, MOST_MISSED_AT_ONCE);
+        missed.addAndGet(late);
+        for (int i = 0; i < late + inTime; i++) {
+            recentlyMissed.set(nextSample, i < late);
+            nextSample = (nextSample + 1) % RECENT_SAMPLES;
+        }
+        recentPercent = 100 * recentlyMissed.cardinality() / RECENT_SAMPLES;
         long nextMicros = dueMicros + passed * periodMicros;
         loop.schedule(nextMicros - loop.nowMicros(), () -> sample(nextMicros));
     }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Connects processes to whoever listens at an address. */
 public final class Links {
@@ -21,6 +22,7 @@ public final class Links {
     private final List<LinkEnd> dialled = new ArrayList<>();
     private final Map<String, Long> bytesPerSecond = new HashMap<>();
     private final Map<String, Long> extraMicros = new HashMap<>();
+    private final Map<String, Supplier<String>> balancers = new HashMap<>();
     private final List<Tap> moreTaps = new ArrayList<>();
     private Tap tap = (from, to, fromDialler, message) -> {};
 
@@ -50,13 +52,19 @@ public final class Links {
         listening.put(address, new Listening(process, acceptor));
     }
 
+    /** Has each link that is dialled at the address go to the one that the balancer then chooses. */
+    public void balance(String address, Supplier<String> balancer) {
+        balancers.put(address, balancer);
+    }
+
     public Dialer dialer(SimulatedProcess process, Loop loop) {
         return (address, listener) -> {
             var end = new LinkEnd(this, process, loop, true);
             end.setListener(listener);
             dialled.add(end);
             long giveUpMicros = network.timeline.nowMicros() + CONNECT_TIMEOUT_MICROS;
-            network.timeline.after(delayMicros(), () -> connect(end, address, giveUpMicros));
+            String target = balancers.getOrDefault(address, () -> address).get();
+ network.timeline.after(delayMicros(), () -> connect(end, target, giveUpMicros));
             return end;
         };
     }

@@ -123,20 +123,8 @@ class BestLeaderTest {
         assertThat(term()).isEqualTo(term);
     }
 
-    /** Stops each store for its part of the time, in slices of 5 to 45 ms. */
     private void stutter(int millis, Dice dice, ToIntFunction<SimulatedServer> percentOf) {
-        int[] wakesAtMillis = new int[stores.size()];
-        for (int now = 0; now < millis; now++) {
-            for (int i = 0; i < stores.size(); i++) {
-                int percent = percentOf.applyAsInt(stores.get(i));
-                if (now > wakesAtMillis[i] && dice.between(1, 25 * (100 - percent)) <= percent) {
-                    int sliceMillis = dice.between(5, 45);
-                    stores.get(i).process().pause(Micros.ofMillis(sliceMillis));
-                    wakesAtMillis[i] = now + sliceMillis;
-                }
-            }
-            story.passMillis(1);
-        }
+        Stutter.run(story, stores, millis, dice, percentOf);
     }
 
     private int term() {

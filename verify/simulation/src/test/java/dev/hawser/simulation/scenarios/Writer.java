@@ -31,8 +31,12 @@ final class Writer {
     }
 
     Writer(Scenario story, List<String> shares, List<SimulatedServer> gateways) {
+        this(story, shares, story.cluster.newClient(20, gateways));
+    }
+
+    Writer(Scenario story, List<String> shares, SimulatedClient client) {
         timeline = story.cluster.timeline();
-        client = story.cluster.newClient(20, gateways);
+        this.client = client;
         story.await(client.open(shares));
     }
 

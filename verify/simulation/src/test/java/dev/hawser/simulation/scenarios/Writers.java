@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Several processes that all do the same, and their joint score. */
@@ -17,10 +18,12 @@ final class Writers {
     }
 
     Writers(Scenario story, int count, List<SimulatedServer> gateways) {
+        this(story, count, () -> new Writer(story, story.shares, gateways));
+    }
+
+    Writers(Scenario story, int count, Supplier<Writer> newWriter) {
         this.story = story;
-        all = Stream.generate(() -> new Writer(story, story.shares, gateways))
-                .limit(count)
-                .toList();
+        all = Stream.generate(newWriter).limit(count).toList();
     }
 
     Writers repeat(String label, BiConsumer<Writer, Transaction> body) {

@@ -44,7 +44,7 @@ class HeartbeatsTest {
                 new Paths(mesh, loop::nowMicros, Silence.SHIPPED),
                 List.of(1, 2, 3),
                 () -> new Heartbeats.Fitness(
-                        true, List.of(), false, 0, Heap.Level.ROOMY, List.of(), Room.BOUNDLESS, 0));
+                        true, List.of(), false, 0, Heap.Level.ROOMY, List.of(), Room.BOUNDLESS, 0, 0));
         heartbeats.start();
     }
 
@@ -114,7 +114,7 @@ class HeartbeatsTest {
                         List.of(),
                         0,
                         Room.BOUNDLESS,
-                        0));
+                        0, 0));
     }
 
     private final class ListeningMesh implements Mesh {

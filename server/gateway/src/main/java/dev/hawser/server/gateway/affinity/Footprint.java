@@ -24,6 +24,11 @@ public record Footprint(int load, double position, double width) {
                 loadOf(sorted.length), (sorted[sorted.length / 2] + 0.5) / shareCount, (double) spread / shareCount);
     }
 
+    /** Returns the footprint of a process that has the same load, and gains nothing from any one gateway. */
+    public Footprint scattered() {
+        return new Footprint(load, 0, 1);
+    }
+
     /** Shares are counted because they are known before the process has done anything, and do not swing as its traffic does. */
     public static int loadOf(int shares) {
         return 1 + shares;

@@ -6,9 +6,16 @@ package dev.hawser.server.gateway.affinity;
  * @param isStore whether its server also holds replicas
  * @param isReady whether it is up, and takes processes
  * @param load the sum of its processes' {@link Footprint#load}
+ * @param stalledPercent for what part of the last two seconds it has stood still, or {@link #DOWN}
  */
-public record GatewayLoad(int server, String address, boolean isStore, boolean isReady, int load) {
+public record GatewayLoad(int server, String address, boolean isStore, boolean isReady, int load, int stalledPercent) {
+    public static final int DOWN = -1;
+
+    boolean isUp() {
+        return stalledPercent != DOWN;
+    }
+
     GatewayLoad withLoad(int other) {
-        return new GatewayLoad(server, address, isStore, isReady, other);
+        return new GatewayLoad(server, address, isStore, isReady, other, stalledPercent);
     }
 }

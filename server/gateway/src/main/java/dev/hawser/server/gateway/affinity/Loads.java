@@ -8,6 +8,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Loads {
     private final LongSupplier nowMicros;
     private final Map<Integer, Long> readySinceMicros = new HashMap<>();
     private final Set<Move> moves = new HashSet<>();
+    private final Slowness slowness;
     private List<GatewayLoad> heard = List.of();
     private int ownLoad;
 
@@ -55,12 +57,14 @@ public final class Loads {
         this.self = self;
         this.settings = settings;
         this.nowMicros = nowMicros;
+        slowness = new Slowness(self, settings.steadyMicros());
     }
 
     /** Takes the latest news of all the cluster's gateways, by server. */
     public synchronized void hear(List<GatewayLoad> gateways) {
         long now = nowMicros.getAsLong();
         heard = gateways;
+        slowness.review(gateways, now);
         List<Integer> ready = gateways.stream()
                 .filter(GatewayLoad::isReady)
                 .map(GatewayLoad::server)
@@ -73,6 +77,11 @@ public final class Loads {
     /** Returns the load of all this gateway's processes, for its heartbeat. */
     public synchronized int ownLoad() {
         return ownLoad;
+    }
+
+    /** Tells whether this gateway takes no processes, and refers all that it has, as it is {@linkplain Slowness slow}. */
+    public synchronized boolean isSlow() {
+        return slowness.isSlow();
     }
 
     public synchronized void addOwnLoad(int change) {
@@ -107,15 +116,29 @@ public final class Loads {
         }
         Ring.Occasion review =
                 moves.stream().allMatch(move -> move.isNew) ? Ring.Occasion.REVIEW : Ring.Occasion.EVENING_OUT;
-        GatewayLoad to = isNew
-                ? ring.choose(process, server -> true, Ring.Occasion.FIRST_OPEN)
-                : ring.choose(process, this::mayTakeWorkingProcess, review);
+        IntPredicate mayTake = isNew ? server -> true : this::mayTakeWorkingProcess;
+        GatewayLoad to = isSlow()
+                ? ring.refuge(process, mayTake)
+                : ring.choose(process, mayTake, isNew ? Ring.Occasion.FIRST_OPEN : review);
         if (to == null) {
             return null;
         }
         var move = new Move(to, process.load(), isNew);
         moves.add(move);
         return move;
+    }
+
+    /** Returns the addresses of the move's gateway, and of those that would do about as well for a process that cannot choose. */
+    public synchronized List<String> alike(Move move) {
+        int mostLoad = isSlow() ? Integer.MAX_VALUE : (ownLoad + move.to.load()) / 2;
+        return heard.stream()
+                .filter(gateway -> gateway.server() == move.to.server()
+                        || (gateway.server() != self
+                                && gateway.isStore() == move.to.isStore()
+                                && gateway.load() < mostLoad
+                                && mayTakeWorkingProcess(gateway.server())))
+                .map(GatewayLoad::address)
+                .toList();
     }
 
     /** Notes that the process has gone. */
@@ -129,14 +152,14 @@ public final class Loads {
         moves.remove(move);
     }
 
-    /** Tells whether another working process may be referred. Other gateways cannot see who is on the way, so it is only a small part. */
+    /** Tells whether another working process may be referred. Other gateways cannot see who is on the way, so it is only a small part, unless this one is slow. */
     public synchronized boolean hasRoomForMove() {
         IntSummaryStatistics moving = moves.stream()
                 .filter(move -> !move.isNew && !move.hasLeft)
                 .mapToInt(move -> move.load)
                 .summaryStatistics();
         int mostLoad = heard.stream().mapToInt(GatewayLoad::load).max().orElse(0);
-        return moving.getCount() < settings.movesAtOnce() && moving.getSum() <= settings.tolerance() * mostLoad;
+        return isSlow() || (moving.getCount() < settings.movesAtOnce() && moving.getSum() <= settings.tolerance() * mostLoad);
     }
 
     /** A gateway that has just started may still be taking its leads back, or may fail again. */

@@ -105,6 +105,24 @@ public final class Ring {
         return own < 0 || (!isLocal(process) && evensOut(process, emptiest, occasion)) ? emptiest : null;
     }
 
+    /**
+     * Returns where a process should go that must leave this gateway, or null if there is nowhere. The neighbours take half as much
+     * again, as when a gateway is lost, since they have few shares to copy.
+     */
+    @Nullable
+    GatewayLoad refuge(Footprint process, IntPredicate mayTake) {
+        List<GatewayLoad> others = byDistance(process.position()).stream()
+                .filter(index -> index != own)
+                .map(gateways::get)
+                .filter(gateway -> gateway.isReady() && mayTake.test(gateway.server()))
+                .toList();
+        return others.stream()
+                .filter(gateway -> isLocal(process) && gateway.load() + process.load() <= limit(process, 4 * tolerance))
+                .findFirst()
+                .or(() -> others.stream().min(Comparator.comparingInt(GatewayLoad::load)))
+                .orElse(null);
+    }
+
     /** Returns how many ranges the process is from the middle of this gateway's. Those that are furthest are the first to go. */
     public double misfit(Footprint process) {
         return own >= 0 && isLocal(process) ? distance(process.position(), own) : Double.MAX_VALUE;

@@ -11,6 +11,11 @@
  * vain. Later it refers a few at a time, if it is a quarter over the mean or their shares have drifted away. A process
  * moves only to an address that it was given, and once it has shares, at most once a minute.
  *
+ * <p>A gateway that gets far less of the time than the others is <b>slow</b>. It refers all its processes at once, and they
+ * follow even if they have just moved. A process that knows no gateway by its own address, as behind a load balancer, is
+ * referred only for load or slowness. It dials its addresses until one of the gateways that were named welcomes it
+ * (journal/decisions/gateway/slow-gateways.md).
+ *
  * <p>Such a move, like that before a planned stop, has no break. The process starts its next main session beside the
  * present one, and changes over with the welcome. It trims off the entries that it has got meanwhile, as it does after
  * a shortcut's, and takes the old session's confirmations for one more round trip. That needs all its shares to be

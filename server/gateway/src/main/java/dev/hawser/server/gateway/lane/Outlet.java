@@ -60,6 +60,11 @@ public final class Outlet {
         version = agreed;
     }
 
+    /** See {@link Link#isInner}. */
+    public boolean isInner() {
+        return link.isInner();
+    }
+
     public boolean speaks(int wanted) {
         return version >= wanted;
     }

@@ -43,6 +43,11 @@ public final class Routes {
     }
 
     /** Returns the number of the mailbox that answers go to. */
+    /** Returns this server's id. */
+    public int self() {
+        return courier.self();
+    }
+
     public int lane() {
         return lane;
     }

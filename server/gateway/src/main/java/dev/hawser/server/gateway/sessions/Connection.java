@@ -343,7 +343,8 @@ final class Connection implements Link.Listener {
                 services.routes().hub().loggedTime(),
                 gatewaysTold,
                 commitLimitTold,
-                version > hello.version() ? version : 0));
+                version > hello.version() ? version : 0,
+ catalog.gatewayOn(services.routes().self())));
         session = new Session(
                 number, services, outlet, address, identity, hello, shares, room, this::dismiss, this::tellOfSwitch);
         session.frames().tellOfDeleted(hello.shares(), shares);

@@ -10,6 +10,7 @@ import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.affinity.Ring;
 import dev.hawser.server.gateway.frames.FrameStream;
 import dev.hawser.server.gateway.lane.OpenShare;
+import dev.hawser.server.gateway.lane.Outlet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +30,9 @@ final class Referrals {
 
     /** How long a process is left alone after it has declined a referral. */
     private static final int REST_TICKS = 150;
+
+    /** The same, while this gateway is slow. */
+    private static final int URGENT_REST_TICKS = 20;
 
     private final Silence silence;
     private final Loop loop;
@@ -45,8 +48,8 @@ final class Referrals {
     }
 
     /** Only a process's main session counts as load, and is ever referred. */
-    OfSession newSession(boolean isMain, FrameStream frames, Consumer<ToProcess> send) {
-        var session = new OfSession(frames, send);
+    OfSession newSession(boolean isMain, FrameStream frames, Outlet outlet) {
+        var session = new OfSession(frames, outlet);
         if (isMain) {
             sessions.add(session);
             session.onSharesChanged();
@@ -56,18 +59,19 @@ final class Referrals {
 
     void review() {
         long now = loop.nowMicros();
+        boolean isSlow = loads.isSlow();
         Map<Set<String>, Ring> rings = new HashMap<>();
         List<OfSession> movable = new ArrayList<>();
         for (OfSession session : List.copyOf(sessions)) {
             if (session.move != null
                     && now - session.referredAtMicros > silence.moveMicros() + silence.unreachableMicros()) {
                 session.onStay();
-            } else if (session.move == null && !session.usable.isEmpty()) {
+            } else if (session.move == null && session.canMove()) {
                 session.locate();
                 Ring ring = rings.computeIfAbsent(session.usable, loads::ring);
                 session.misfit = ring.misfit(session.footprint);
                 session.tellFallbacks(ring);
-                if (now >= session.restsUntilMicros) {
+                if (now >= (isSlow ? session.urgentRestsUntilMicros : session.restsUntilMicros)) {
                     movable.add(session);
                 }
             }
@@ -89,10 +93,14 @@ final class Referrals {
     /** What is known of one session. */
     final class OfSession {
         private final FrameStream frames;
-        private final Consumer<ToProcess> send;
+        private final Outlet outlet;
         private final List<Runnable> heldOpens = new ArrayList<>();
         private Set<String> usable = Set.of();
         private boolean knowsAllAddresses;
+
+        /** Whether none of the process's addresses is a gateway's own, so that any gateway may be behind them. */
+        private boolean isIndirect;
+
         private Footprint footprint = new Footprint(0, 0, 1);
         private int shareCount;
         private final boolean leansLeft = sessions.size() % 2 == 0;
@@ -102,10 +110,11 @@ final class Referrals {
         private Loads.@Nullable Move move;
         private long referredAtMicros;
         private long restsUntilMicros = Long.MIN_VALUE;
+        private long urgentRestsUntilMicros = Long.MIN_VALUE;
 
-        private OfSession(FrameStream frames, Consumer<ToProcess> send) {
+        private OfSession(FrameStream frames, Outlet outlet) {
             this.frames = frames;
-            this.send = send;
+            this.outlet = outlet;
             isNew = frames.shares().count() == 0;
         }
 
@@ -114,6 +123,13 @@ final class Referrals {
             usable = Set.copyOf(
                     catalog.gateways().stream().filter(addresses::contains).toList());
             knowsAllAddresses = !usable.isEmpty() && usable.containsAll(addresses);
+            isIndirect = usable.isEmpty() && !addresses.isEmpty() && !outlet.isInner();
+            usable = isIndirect ? Set.copyOf(catalog.gateways()) : usable;
+            shareCount = -1;
+        }
+
+        private boolean canMove() {
+            return !usable.isEmpty() && (!isIndirect || outlet.speaks(ToProcess.Referral.SOUGHT_VERSION));
         }
 
         /** Tells whether the process has said which addresses it was given, and they are all among these. */
@@ -123,7 +139,7 @@ final class Referrals {
 
         /** Lets shares join the session, unless they are its first and the process would be better off with them elsewhere. */
         void admit(List<ShareEntry> wanted, Runnable join) {
-            if (isNew && move == null && !usable.isEmpty() && sessions.contains(this)) {
+            if (isNew && move == null && canMove() && !isIndirect && sessions.contains(this)) {
                 setFootprint(footprintOf(wanted));
                 if (refer(loads.ring(usable), true)) {
                     heldOpens.add(join);
@@ -154,6 +170,7 @@ final class Referrals {
                 loads.cancel(move);
                 move = null;
                 restsUntilMicros = loop.nowMicros() + silence.microsOf(REST_TICKS);
+                urgentRestsUntilMicros = loop.nowMicros() + silence.microsOf(URGENT_REST_TICKS);
                 releaseOpens();
                 onSharesChanged();
             }
@@ -184,16 +201,18 @@ final class Referrals {
 
         private void tellFallbacks(Ring ring) {
             List<String> order = ring.fallbackOrder(footprint, leansLeft);
-            if (!order.equals(fallbacksTold)) {
+            if (!isIndirect && !order.equals(fallbacksTold)) {
                 fallbacksTold = order;
-                send.accept(new ToProcess.Fallbacks(order));
+                outlet.send(new ToProcess.Fallbacks(order));
             }
         }
 
         private void locate() {
             if (shareCount != catalog.shareCount()) {
-                setFootprint(footprintOf(
-                        frames.shares().all().stream().map(OpenShare::entry).toList()));
+                Footprint found = footprintOf(
+                        frames.shares().all().stream().map(OpenShare::entry).toList());
+                // To find one gateway among many behind a balancer takes many dials, which only its load is worth.
+                setFootprint(isIndirect ? found.scattered() : found);
             }
         }
 
@@ -208,7 +227,7 @@ final class Referrals {
             if (begun != null) {
                 move = begun;
                 referredAtMicros = loop.nowMicros();
-                send.accept(new ToProcess.Referral(List.of(begun.address())));
+                outlet.send(new ToProcess.Referral(isIndirect ? loads.alike(begun) : List.of(begun.address()), loads.isSlow(), isIndirect));
             }
             return begun != null;
         }

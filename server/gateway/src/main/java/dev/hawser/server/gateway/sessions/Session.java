@@ -116,7 +116,7 @@ final class Session implements Caller, Fetches.Reader {
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
         this.operators = hello.operator();
-        this.referrals = services.referrals().newSession(!shortcut && !operators, frames, this::send);
+        this.referrals = services.referrals().newSession(!shortcut && !operators, frames, outlet);
         this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators);
     }
 

@@ -64,6 +64,11 @@ record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener>
         public void setReading(boolean reading) {}
 
         @Override
+        public boolean isInner() {
+            return true;
+        }
+
+        @Override
         public String remoteAddress() {
             return address;
         }
