@@ -47,7 +47,7 @@ async function start(hosts = HOSTS, shares = [1], learnsGateways = true) {
       if (refusing.has(link.host)) link.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('cut off'));
       else if (link.packets.length === 1)
         link.say(
-          welcomeBy(behind.shift())
+          welcomeBy(packet[0] === VERSIONS_OF_HELLO ? behind.shift() : undefined)
             .byte(1)
             .i64(42n)
             .varint(0)

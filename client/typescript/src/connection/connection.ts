@@ -298,6 +298,7 @@ export class Connection {
     const named = preloads ? { view: this.listener.heldShares().view, shares } : { view: 0, shares: [] };
     return encode({
       kind: 'hello',
+      newestVersion: NEWEST_VERSION,
       role: preloads ? 'preloading' : 'ordinary',
       cluster: this.#cluster,
       token: this.tokens.current,
