@@ -173,6 +173,7 @@ Frames, sessions and choosing a gateway.
 | [one-log-thin-gateways](decisions/gateway/one-log-thin-gateways.md) | Where does a gateway's time go? | current |
 | [piles-of-unknowns](decisions/gateway/piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? | current |
 | [gateway-affinity](decisions/gateway/gateway-affinity.md) | Which gateway should serve a process? | current |
+| [slow-gateways](decisions/gateway/slow-gateways.md) | When do processes leave a gateway that still answers, and how behind a balancer? | current |
 | [frames](decisions/gateway/frames.md) | How does a gateway feed thousands of views in bounded memory? | partly replaced |
 | [cut-off-gateways](decisions/gateway/cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? | partly replaced |
 | [even-gateways](decisions/gateway/even-gateways.md) | How do processes get back to a gateway that was restarted? | replaced |

@@ -79,5 +79,5 @@ A process used to leave a gateway that could not reach a share on the chance tha
 
 - A range with no process's median in it leaves its gateway nearly idle. In `peak` the berths take two of twenty, so the others carry a tenth more. A cluster with many unused shares gains less.
 - Processes that start in the order of their shares are spread by the load bound first, and take two minutes to sort themselves, as each moves at most once a minute.
-- A process that reaches gateways by other names than they advertise, as through a balancer, is never referred.
+- A process that reaches gateways by other names than they advertise, as through a balancer, is [referred only for load](slow-gateways.md).
 - A candidate's link is closed and the gateway dialled again, which costs a second handshake.
