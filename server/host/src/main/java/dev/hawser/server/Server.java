@@ -532,7 +532,15 @@ public final class Server {
                         || !isDiskWorking()
                         || control.copy().fork() != null
                 ? new Heartbeats.Fitness(
-                        false, List.of(), takesProcesses, load, heapWatch.level(), forked, heap.room(), 0, stalledPercent)
+                        false,
+                        List.of(),
+                        takesProcesses,
+                        load,
+                        heapWatch.level(),
+                        forked,
+                        heap.room(),
+                        0,
+                        stalledPercent)
                 : new Heartbeats.Fitness(
                         true,
                         replicas.fitToLead(),
@@ -541,7 +549,8 @@ public final class Server {
                         heapWatch.level(),
                         forked,
                         heap.room(),
-                        replicas.loopDelayMicros(), stalledPercent);
+                        replicas.loopDelayMicros(),
+                        stalledPercent);
     }
 
     /** See {@link Heap#roomForArrivals}. Any thread may call it. */

@@ -104,7 +104,10 @@ final class ServerCatalog implements Catalog {
                         member.store(),
                         loads.containsKey(member.id()),
                         loads.getOrDefault(member.id(), 0),
- control.paths().liveness().stalledPercentOfGateway(member.id()).orElse(GatewayLoad.DOWN)))
+                        control.paths()
+                                .liveness()
+                                .stalledPercentOfGateway(member.id())
+                                .orElse(GatewayLoad.DOWN)))
                 .toList();
     }
 

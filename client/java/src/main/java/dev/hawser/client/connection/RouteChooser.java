@@ -179,7 +179,11 @@ final class RouteChooser {
         } else if (referral.sought()) {
             begin(Reason.REFERRAL, List.of(connection.addresses().givenAfter(present.address())), referral.gateways());
         } else {
-            begin(Reason.REFERRAL, referral.gateways().stream().filter(connection.addresses()::isGiven).toList());
+            begin(
+                    Reason.REFERRAL,
+                    referral.gateways().stream()
+                            .filter(connection.addresses()::isGiven)
+                            .toList());
         }
     }
 
@@ -418,7 +422,9 @@ final class RouteChooser {
             }
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
-            } else if (message instanceof ToProcess.Welcome welcome && !sought.isEmpty() && !sought.contains(welcome.gateway())) {
+            } else if (message instanceof ToProcess.Welcome welcome
+                    && !sought.isEmpty()
+                    && !sought.contains(welcome.gateway())) {
                 seekFurther(candidate, welcome.gateway());
             } else if (message instanceof ToProcess.Welcome welcome && isSuccessor) {
                 onSuccessorWelcomed(candidate, welcome);
@@ -453,7 +459,8 @@ final class RouteChooser {
             candidates.remove(candidate);
             ToGateway.Hello hello = isSuccessor ? connection.helloOfSuccessor() : connection.helloAhead();
             if (meetingsByGateway.merge(met, 1, Integer::sum) >= MOST_MEETINGS) {
-                memory.declinesUntilMicros = loop.nowMicros() + RESTS_AFTER_SEEKING_IN_VAIN * tuning.referralRestMicros();
+                memory.declinesUntilMicros =
+                        loop.nowMicros() + RESTS_AFTER_SEEKING_IN_VAIN * tuning.referralRestMicros();
                 giveUp();
             } else if (hello == null) {
                 giveUp();

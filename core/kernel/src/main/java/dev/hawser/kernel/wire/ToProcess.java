@@ -48,7 +48,7 @@ public sealed interface ToProcess extends Message {
             List<String> gateways,
             int commitLimit,
             @Longer(value = 120, first = true) int version,
- @OptionalField(1) String gateway)
+            @OptionalField(1) String gateway)
             implements ToProcess {
         public Welcome(long cluster, long owner, long time, List<String> gateways) {
             this(cluster, owner, time, gateways, Attempt.MAX_BYTES, 0, "");
@@ -227,7 +227,10 @@ public sealed interface ToProcess extends Message {
      * @param sought whether the process must find them behind its own addresses, by their {@code Welcome}
      */
     @Kind(19)
-    record Referral(List<String> gateways, @OptionalField(1) boolean urgent, @OptionalField(2) boolean sought) implements ToProcess {
+    record Referral(
+            List<String> gateways,
+            @OptionalField(1) boolean urgent,
+            @OptionalField(2) boolean sought) implements ToProcess {
         public static final int SOUGHT_VERSION = 11;
 
         public Referral(List<String> gateways) {

@@ -158,7 +158,9 @@ public final class Liveness {
     /** Returns what the last heartbeat of a gateway that is up has said of its stalls. */
     public OptionalInt stalledPercentOfGateway(int server) {
         Heard heard = ifUp(server);
-        return heard == null ? OptionalInt.empty() : OptionalInt.of(heard.heartbeat().stalledPercent());
+        return heard == null
+                ? OptionalInt.empty()
+                : OptionalInt.of(heard.heartbeat().stalledPercent());
     }
 
     /** Returns the highest level of the heap of any server that is up, and at least the given one. */

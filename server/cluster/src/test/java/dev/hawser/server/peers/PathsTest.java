@@ -126,7 +126,8 @@ class PathsTest {
                                     List.of(),
                                     0,
                                     Room.BOUNDLESS,
-                                    0, 0));
+                                    0,
+                                    0));
         }
     }
 

@@ -43,7 +43,8 @@ class UnusedCopiesTest {
                                 List.of(),
                                 0,
                                 Room.BOUNDLESS,
-                                0, 0));
+                                0,
+                                0));
         scene.runMillis(1_500);
     }
 }

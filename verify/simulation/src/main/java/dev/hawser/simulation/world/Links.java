@@ -64,7 +64,7 @@ public final class Links {
             dialled.add(end);
             long giveUpMicros = network.timeline.nowMicros() + CONNECT_TIMEOUT_MICROS;
             String target = balancers.getOrDefault(address, () -> address).get();
- network.timeline.after(delayMicros(), () -> connect(end, target, giveUpMicros));
+            network.timeline.after(delayMicros(), () -> connect(end, target, giveUpMicros));
             return end;
         };
     }

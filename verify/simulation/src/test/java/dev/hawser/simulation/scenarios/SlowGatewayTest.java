@@ -46,7 +46,9 @@ class SlowGatewayTest {
     void aGatewayWithThreeFifthsOfTheTimeIsLeftAndGetsItsPartBackOnceItIsWell(boolean isBehindBalancer) {
         Writers crowd = settled(isBehindBalancer ? behind(this::anyLiveGateway) : direct());
         assertThat(sessions().get(0)).isPositive();
-        crowd.repeat("add", (writer, tx) -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
+        crowd.repeat(
+                "add",
+                (writer, tx) -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
 
         stutter(isBehindBalancer ? 6_000 : 3_500, index -> index == 0 ? 40 : 0);
         assertThat(sessions().get(0)).isZero();
@@ -98,7 +100,9 @@ class SlowGatewayTest {
         assertThat(sessions().get(2)).isZero();
         story.passMillis(13_000);
 
-        crowd.repeat("add", (writer, tx) -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
+        crowd.repeat(
+                "add",
+                (writer, tx) -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
         story.passMillis(9_000);
         crowd.finish();
 
@@ -124,7 +128,11 @@ class SlowGatewayTest {
     }
 
     private Writers behind(IntSupplier balancer) {
-        story.cluster.links().balance(BALANCER, () -> gateways.get(balancer.getAsInt()).member().address());
+        story.cluster
+                .links()
+                .balance(
+                        BALANCER,
+                        () -> gateways.get(balancer.getAsInt()).member().address());
         return new Writers(
                 story, PROCESSES, () -> new Writer(story, story.shares, story.cluster.newClientAt(List.of(BALANCER))));
     }

@@ -11,7 +11,12 @@ final class Stutter {
     private Stutter() {}
 
     /** Passes the time, and stops each server for its part of it, in slices of 5 to 45 ms. */
-    static void run(Scenario story, List<SimulatedServer> servers, int millis, Dice dice, ToIntFunction<SimulatedServer> percentOf) {
+    static void run(
+            Scenario story,
+            List<SimulatedServer> servers,
+            int millis,
+            Dice dice,
+            ToIntFunction<SimulatedServer> percentOf) {
         int[] wakesAtMillis = new int[servers.size()];
         for (int now = 0; now < millis; now++) {
             for (int i = 0; i < servers.size(); i++) {

@@ -114,7 +114,8 @@ class HeartbeatsTest {
                         List.of(),
                         0,
                         Room.BOUNDLESS,
-                        0, 0));
+                        0,
+                        0));
     }
 
     private final class ListeningMesh implements Mesh {

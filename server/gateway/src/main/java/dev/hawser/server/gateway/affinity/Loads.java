@@ -159,7 +159,8 @@ public final class Loads {
                 .mapToInt(move -> move.load)
                 .summaryStatistics();
         int mostLoad = heard.stream().mapToInt(GatewayLoad::load).max().orElse(0);
-        return isSlow() || (moving.getCount() < settings.movesAtOnce() && moving.getSum() <= settings.tolerance() * mostLoad);
+        return isSlow()
+                || (moving.getCount() < settings.movesAtOnce() && moving.getSum() <= settings.tolerance() * mostLoad);
     }
 
     /** A gateway that has just started may still be taking its leads back, or may fail again. */

@@ -47,7 +47,8 @@ final class Slowness {
         if (own == null || ready == 0 || steadyMicros == Long.MAX_VALUE) {
             isSlow = false;
         } else if (!standsOut(own, others)) {
-            // Stalls that come from its own load, as under a quota, end when the processes leave. So each relapse keeps them away for longer.
+            // Stalls that come from its own load, as under a quota, end when the processes leave. So each relapse keeps
+            // them away for longer.
             isSlow = isSlow && calmMicros >> doublings < steadyMicros;
         } else if (isSlow) {
             stalledAtMicros = nowMicros;

@@ -344,7 +344,7 @@ final class Connection implements Link.Listener {
                 gatewaysTold,
                 commitLimitTold,
                 version > hello.version() ? version : 0,
- catalog.gatewayOn(services.routes().self())));
+                catalog.gatewayOn(services.routes().self())));
         session = new Session(
                 number, services, outlet, address, identity, hello, shares, room, this::dismiss, this::tellOfSwitch);
         session.frames().tellOfDeleted(hello.shares(), shares);

@@ -227,7 +227,8 @@ final class Referrals {
             if (begun != null) {
                 move = begun;
                 referredAtMicros = loop.nowMicros();
-                outlet.send(new ToProcess.Referral(isIndirect ? loads.alike(begun) : List.of(begun.address()), loads.isSlow(), isIndirect));
+                outlet.send(new ToProcess.Referral(
+                        isIndirect ? loads.alike(begun) : List.of(begun.address()), loads.isSlow(), isIndirect));
             }
             return begun != null;
         }

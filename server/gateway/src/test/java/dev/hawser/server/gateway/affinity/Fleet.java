@@ -112,7 +112,8 @@ final class Fleet {
                                 "" + server,
                                 stores.contains(server),
                                 !down.contains(server),
-                                gateways.get(server).ownLoad(), down.contains(server) ? GatewayLoad.DOWN : 0))
+                                gateways.get(server).ownLoad(),
+                                down.contains(server) ? GatewayLoad.DOWN : 0))
                         .toList();
                 gateways.forEach(loads -> loads.hear(heard));
             }
