@@ -546,6 +546,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The renewal of a token waits behind a large upload](a-renewal-waits-behind-an-upload.md) | a tester | broken promise | open |
 | [An abort named no share and no key if its first answer was lost](a-repeated-no-names-no-key.md) | a tester | broken promise | partly fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | fixed |
+| [Behind a load balancer, a restarted gateway got no sessions back](a-restarted-gateway-stays-empty-behind-a-balancer.md) | none | broken promise | fixed |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
