@@ -1,5 +1,7 @@
 package dev.hawser.cli;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ColocateCommand;
@@ -52,8 +54,9 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 110,
         scope = ScopeType.INHERIT,
         versionProvider = HawserCommand.Version.class,
-        synopsisSubcommandLabel = "COMMAND",
-        subcommands = {
+        synopsisSubcommandLabel = "COMMAND")
+public final class HawserCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             ClusterCommand.class,
             InitCommand.class,
             ServerCommand.class,
@@ -84,9 +87,8 @@ import picocli.CommandLine.ScopeType;
             ConsumersCommand.class,
             IndexCommand.class,
             ResolveCommand.class,
-            DeleteCommand.class,
-        })
-public final class HawserCommand {
+            DeleteCommand.class);
+
     private HawserCommand() {}
 
     public static void main(String[] arguments) {
@@ -96,16 +98,24 @@ public final class HawserCommand {
     /** Runs the command line, with some subcommands beyond those of the server's distribution. */
     public static void runAndExit(String[] arguments, Class<?>... moreSubcommands) {
         Logging.configure("warn");
-        CommandLine root = commandLine(moreSubcommands);
+        CommandLine root = commandLineFor(arguments, moreSubcommands);
         root.setOut(new StandardOutput());
         System.exit(root.execute(arguments));
     }
 
     static CommandLine commandLine(Class<?>... moreSubcommands) {
+        return commandLineFor(new String[0], moreSubcommands);
+    }
+
+    /** Describing all subcommands takes half a second, so if the arguments begin with the name of one, the others are left out. */
+    static CommandLine commandLineFor(String[] arguments, Class<?>... moreSubcommands) {
+        List<Class<?>> all = Stream.concat(SUBCOMMANDS.stream(), Stream.of(moreSubcommands)).toList();
+        List<Class<?>> named = all.stream()
+                .filter(each -> arguments.length > 0 && each.getAnnotation(Command.class).name().equals(arguments[0]))
+                .limit(1)
+                .toList();
         var root = new CommandLine(new HawserCommand());
-        for (Class<?> subcommand : moreSubcommands) {
-            root.addSubcommand(subcommand);
-        }
+        (named.isEmpty() ? all : named).forEach(root::addSubcommand);
         // Set here, as the subcommands would inherit them from the annotation.
         root.getCommandSpec()
                 .usageMessage()
@@ -115,7 +125,7 @@ public final class HawserCommand {
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(HawserCommand::execute)
-                .setParameterExceptionHandler((mistake, arguments) -> explain(mistake))
+                .setParameterExceptionHandler((mistake, unused) -> explain(mistake))
                 .setExecutionExceptionHandler((failure, command, parsed) -> explain(failure, command));
     }
 
