@@ -1,7 +1,5 @@
 package dev.hawser.cli;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.hawser.CommittedNotInViewException;
 import dev.hawser.HawserException;
 import dev.hawser.cli.admin.ColocateCommand;
@@ -39,8 +37,10 @@ import dev.hawser.cli.transfer.ReopenSharesCommand;
 import dev.hawser.server.host.Logging;
 import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -109,9 +109,11 @@ public final class HawserCommand {
 
     /** Describing all subcommands takes half a second, so if the arguments begin with the name of one, the others are left out. */
     static CommandLine commandLineFor(String[] arguments, Class<?>... moreSubcommands) {
-        List<Class<?>> all = Stream.concat(SUBCOMMANDS.stream(), Stream.of(moreSubcommands)).toList();
+        List<Class<?>> all =
+                Stream.concat(SUBCOMMANDS.stream(), Stream.of(moreSubcommands)).toList();
         List<Class<?>> named = all.stream()
-                .filter(each -> arguments.length > 0 && each.getAnnotation(Command.class).name().equals(arguments[0]))
+                .filter(each -> arguments.length > 0
+                        && each.getAnnotation(Command.class).name().equals(arguments[0]))
                 .limit(1)
                 .toList();
         var root = new CommandLine(new HawserCommand());
