@@ -101,9 +101,11 @@ final class Timing {
                 || (calls.admission.isHeldBack() && !hasTimeForABusyGatewayAfter(0));
     }
 
-    /** The executor has a queue too, at whose front the call needs the same margin. */
+    /** The executor has a queue too, at whose front the call must still have time for its body and its answer. */
     void onLetInToRun() {
-        runByMicros = deadlineMicros - Math.min(2 * neededForAnswerMicros(), busyMarginMicros());
+        long neededMicros = neededForAnswerMicros();
+        long spareMicros = deadlineMicros - calls.clock.nowMicros() - neededMicros;
+        runByMicros = deadlineMicros - neededMicros - Math.min(neededMicros, spareMicros / 2);
     }
 
     /** Any thread may call it. */
