@@ -61,6 +61,7 @@ final class Scene implements Mesh {
     final Map<Integer, Integer> storeEpochs = new HashMap<>();
     int storesCountIn = ToLane.TimeKept.EVERY_VERSION;
     int storesGapMicros;
+    int unhurriedParcels;
     final Gateway gateway;
 
     /** Gives the delay of each copy of a message between servers that arrives. */
@@ -200,6 +201,12 @@ final class Scene implements Mesh {
             ToGroup message = ToGroup.read(in);
             carry(message, () -> leaders.get(to.number() - 1).receive(message));
         }
+    }
+
+    @Override
+    public void sendUnhurried(Mailbox to, byte[] parcel) {
+        unhurriedParcels++;
+        send(to, parcel);
     }
 
     private void answer(int store, ToServer.AskTime ask) {

@@ -19,6 +19,8 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.LeaveTurn;
 import dev.hawser.server.peers.ToGroup.QueueForTurn;
+import dev.hawser.replication.world.Mailbox;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.Vote;
 import java.util.Arrays;
@@ -166,6 +168,19 @@ class TurnTakingTest {
         TxId id = scene.newId(0);
         ready(scene.first, id, 0);
         assertThat(scene.first.take(LeaveTurn.class)).containsExactly(new LeaveTurn(id, 1));
+    }
+
+    @Test
+    void onlyAPacedLeaderIsSparedTheReadingOfARequest() {
+        ask(process, 0, yard);
+        assertThat(scene.unhurriedParcels).isZero();
+
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.Crowded(1, true));
+        scene.settle();
+        ask(process, 0, yard);
+
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(2);
+        assertThat(scene.unhurriedParcels).isOne();
     }
 
     @Test

@@ -76,8 +76,13 @@ public final class Routes {
         return hub;
     }
 
+    /** A paced group's leader is spared the reading of all its lanes' packets, as their thousands a second would take a tenth of its thread. */
     public void send(int group, Message message) {
-        paths.sendToLeader(courier, group, message);
+        if (hub.knowsGroup(group) && isPaced(group)) {
+            sendUnhurried(group, message);
+        } else {
+            paths.sendToLeader(courier, group, message);
+        }
     }
 
     public LeaseHolders leaseHolders() {
@@ -89,7 +94,7 @@ public final class Routes {
         Leaders.Leader leader =
                 paths.leaders().isRetired(group) ? null : paths.leaders().leaderOf(group);
         if (leader == null) {
-            send(group, message);
+            paths.sendToLeader(courier, group, message);
         } else {
             courier.sendUnhurried(new Mailbox(leader.server(), Mailbox.Kind.GROUP, group), message);
         }

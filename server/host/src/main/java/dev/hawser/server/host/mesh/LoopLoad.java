@@ -4,13 +4,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Tells whether a loop should have another thread write to its sockets. That costs each message a wake-up, so it pays only while the loop
- * sends much and is short of time. Each change can also make one message overtake another, so it takes less to go on than to begin.
+ * sends much and is short of time. Only its time on a processor is seen, and a saturated loop may spend a quarter of its time waiting for one.
+ * Each change can also make one message overtake another, so it takes less to go on than to begin.
  */
 final class LoopLoad {
     static final long PERIOD_NANOS = 250_000_000;
 
-    private static final double BUSY_TO_BEGIN = 0.85;
-    private static final double BUSY_TO_GO_ON = 0.6;
+    private static final double BUSY_TO_BEGIN = 0.5;
+    private static final double BUSY_TO_GO_ON = 0.3;
     private static final long LEAST_BYTES_IN_PERIOD = 1 << 20;
 
     private final LongSupplier nanos;

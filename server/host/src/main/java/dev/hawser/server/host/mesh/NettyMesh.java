@@ -202,7 +202,7 @@ public final class NettyMesh implements Mesh {
             counters.dropped().increment();
             return;
         }
-        loops.get(loopIndex).execute(() -> {
+        loops.get(loopIndex).executeFirst(() -> {
             bytesFromOtherThreads.addAndGet(-bytes);
             send.run();
         });

@@ -3,8 +3,8 @@
  *
  * <p>A lane sends its small first attempts on one group as a <b>bundle</b>. Bundles wait as bytes, behind reruns and
  * all other commands, so a backlog costs the leader nothing. It commits the attempts that plainly pass straight from
- * those bytes, and answers them together. Under load another thread reads and decrypts the bundles. That thread also
- * writes for the leader, but only while the leader's is over 85% busy (journal/decisions/store/one-log-intake.md).
+ * those bytes, and answers them together. Under load another thread reads and decrypts the bundles, and in a paced group all that lanes send. That thread also
+ * writes for the leader, but only while the leader's is over half busy (journal/decisions/store/one-log-intake.md).
  *
  * <p>A leader's packets would be its batches times its gateways. So once 2,000 commits a second share a batch with
  * another, a sole data group spares it in two ways. If two thirds of the writers make no more than 40 commits a second,
