@@ -372,7 +372,8 @@ class RecoveredHistoryTest extends FeedStory {
         var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
         servers.forEach(recovery::seal);
         long bytes = disk.bytesIn("");
-        disk.setCapacity(bytes + 20_000);
+        // The shares would fit. The history after the last checkpoint does not, wherever that was taken.
+        disk.setCapacity(bytes + 8_000);
 
         assertThatThrownBy(() -> recovery.install(Objects.requireNonNull(recovery.build()), servers))
                 .hasMessageContaining("needs at least 1 MB");
