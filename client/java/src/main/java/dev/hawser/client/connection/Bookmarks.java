@@ -27,7 +27,8 @@ final class Bookmarks {
 
     /** Takes the main session's bookmarks, or returns false if the session must be replaced, as it has missed one of a shortcut. */
     boolean noteFromMainSession(List<SignedBookmark> bookmarks) {
-        if (bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
+        if (!unconfirmed.isEmpty()
+ && bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
             return false;
         }
         for (SignedBookmark bookmark : bookmarks) {
@@ -99,6 +100,7 @@ final class Bookmarks {
     }
 
     private SignedBookmark known(int group) {
-        return byGroup.getOrDefault(group, SignedBookmark.none(group));
+        SignedBookmark known = byGroup.get(group);
+        return known != null ? known : SignedBookmark.none(group);
     }
 }
