@@ -15,7 +15,8 @@ import java.util.SplittableRandom;
 
 /** Gives the changes of a yard share to many copies in turn, five commits at a time, and times appends, folds and reads apart. */
 public class DeliveryCost {
-    static final int COPIES = 300, SLOTS = 7_000, CONTAINERS = 5_500, FRAMES_PER_ROUND = 4_000, COMMITS_PER_FRAME = 5;
+    static final int COPIES = 300, SLOTS = Integer.getInteger("slots", 7_000), CONTAINERS = SLOTS * 11 / 14;
+    static final int FRAMES_PER_ROUND = 7_000, COMMITS_PER_FRAME = 5;
     static final CollectionKey SLOT = CollectionKey.of("slots", CollectionKind.INTEGER_MAP);
     static final CollectionKey CONTAINER = CollectionKey.of("containers", CollectionKind.INTEGER_MAP);
     static final SplittableRandom RANDOM = new SplittableRandom(1);
@@ -38,7 +39,7 @@ public class DeliveryCost {
         for (int copy = 0; copy < COPIES; copy++) {
             editors[copy] = new ContentsEditor(Pages.EMPTY.with(all.toSlice()), copy, folds::add);
         }
-        for (int round = 0; round < 3; round++) {
+        for (int round = 0; round < 2; round++) {
             long appending = 0, folding = 0, reading = 0, reads = 0, garbage = THREADS.getCurrentThreadAllocatedBytes();
             changes = 0;
             for (int frame = 0; frame < FRAMES_PER_ROUND; frame++) {

@@ -23,14 +23,14 @@ public final class ContentsEditor {
     /** The tail is at most this fraction of the pages, unless the share is small. */
     private static final int PAGE_BYTES_PER_TAIL_BYTE = 4;
 
-    /** A share with so many changes in each version gets twice that. A fold then costs a third less for each change. */
-    private static final int BUSY_CHANGES_PER_VERSION = 2;
-
     /**
      * A small share that is busy has the same objects changed again and again, and each fold rewrites all its pages. So its
      * tail may be twice as long as those, up to this size.
      */
     private static final int SMALL_SHARE_TAIL_BYTES = 128 << 10;
+
+    /** A large share with so many changes in each version may have a tail twice as long. That halves the pages written for a change. */
+    private static final int BUSY_CHANGES_PER_VERSION = 2;
 
     /** A shorter tail is folded in less time than it takes to wake a thread. */
     private static final int WORTH_A_HELPER_BYTES = 32 << 10;
@@ -44,7 +44,7 @@ public final class ContentsEditor {
     /** How much of the longest tail may be used. */
     private double reach;
 
-    /** How many more changes than a busy share would have there have been, since the last tail was folded. */
+    /** The changes since the load was last judged, less those that a busy share would have had. */
     private long surplusChanges;
 
     private boolean isBusy = true;
@@ -180,8 +180,9 @@ public final class ContentsEditor {
     }
 
     private int longestTailBytes() {
-        long ifSmall = Math.max(SHORT_TAIL_BYTES, Math.min(SMALL_SHARE_TAIL_BYTES, 2 * base.bytes()));
-        long ifQuiet = Math.min(Tail.MAX_BYTES / 2, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE);
-        return (int) Math.max(ifSmall, isBusy ? 2 * ifQuiet : ifQuiet);
+        int factor = isBusy ? 2 : 1;
+        long ifSmall = Math.min(SMALL_SHARE_TAIL_BYTES, 2 * base.bytes());
+        long ifLarge = factor * Math.min(Tail.MAX_BYTES / 2, base.bytes() / PAGE_BYTES_PER_TAIL_BYTE);
+        return (int) Math.max(SHORT_TAIL_BYTES, Math.max(ifSmall, ifLarge));
     }
 }

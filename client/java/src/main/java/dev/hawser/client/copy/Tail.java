@@ -116,7 +116,7 @@ final class Tail {
 
     /** Tells whether so little room is left that a fold had better begin. */
     boolean isNearlyFull() {
-        int marginBytes = Math.min(changes.length / 4, MARGIN_BYTES);
+        int marginBytes = Math.min(changes.length / 4, Math.max(MARGIN_BYTES, changes.length / 16));
         return Math.max(usedBytes, count * BYTES_PER_NOTE) >= changes.length - marginBytes;
     }
 

@@ -1,7 +1,9 @@
 package dev.hawser.client.copy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -79,6 +81,30 @@ class ContentsTest {
         }
 
         assertThat(folds).isGreaterThan(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 4", "20, 2"})
+    void aTailIsLongerOnlyIfItsShareIsBusy(int changesPerVersion, int pageBytesPerTailByte) {
+        int keys = 10_000;
+        for (int i = 0; i < keys; i++) {
+            apply(new Change.Put(keyOf(i), field("a", 100)));
+        }
+        long pageBytes = editor.fold().bytes();
+        long changedBytes = 0;
+        for (int folds = 0, i = 1; folds < 5; i++) {
+            apply(new Change.Put(keyOf(random.nextInt(keys)), field("a", 100)));
+            changedBytes += pageBytes / keys;
+            if (i % changesPerVersion == 0) {
+                editor.freeze();
+            }
+            if (!helperTasks.isEmpty()) {
+                helperTasks.remove(0).run();
+                changedBytes = ++folds < 5 ? 0 : changedBytes;
+            }
+        }
+
+        assertThat(changedBytes).isCloseTo(pageBytes / pageBytesPerTailByte, withinPercentage(20));
     }
 
     @Test
