@@ -28,7 +28,7 @@ final class Bookmarks {
     /** Takes the main session's bookmarks, or returns false if the session must be replaced, as it has missed one of a shortcut. */
     boolean noteFromMainSession(List<SignedBookmark> bookmarks) {
         if (!unconfirmed.isEmpty()
- && bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
+                && bookmarks.stream().anyMatch(news -> unconfirmed.contains(news.group()) && !isOfKnownEra(news))) {
             return false;
         }
         for (SignedBookmark bookmark : bookmarks) {

@@ -19,8 +19,8 @@ class KeyTypeCheckTest {
     private static final CollectionKey BY_NAME = CollectionKey.of("slots", CollectionKind.STRING_MAP);
     private static final byte[] OBJECT = Fields.of("", Values.ofLong(1));
 
-    private final ContentsEditor editor = new ContentsEditor(
-            Pages.EMPTY.with(List.of(new Change.Put(BY_NUMBER.keyOf(1), OBJECT))), 1, Runnable::run);
+    private final ContentsEditor editor =
+            new ContentsEditor(Pages.EMPTY.with(List.of(new Change.Put(BY_NUMBER.keyOf(1), OBJECT))), 1, Runnable::run);
 
     @Test
     void aSampleThatHasPassedVouchesOnlyUntilItIsDeleted() {
