@@ -9,7 +9,8 @@
  * and never learns of it. That covers a restart too. With CHANGES there is a fourth server, which takes entries and may be added.
  *
  * The properties: no two commits contradict each other, every later leader has all committed entries, and an entry is on a majority of the
- * voters' disks before anybody commits it.
+ * voters' disks before anybody commits it. With HOLDER a leader grants a turn that names an entry before that is committed. The holder runs
+ * once any server has committed that far, and must see only what is committed.
  */
 
 #ifndef TERMS
@@ -147,6 +148,20 @@ inline makeEntry(newVoters, admitsNow) {
     printf("%d makes entry %d in term %d, with the voters %d\n", _pid, made, me.term, newVoters)
 }
 
+#ifdef HOLDER
+byte granted;
+
+/* A frame has what its server has committed. The variation shows the leader's own entry instead, which a grant could carry sealed. */
+#ifdef GRANT_CARRIES_THE_ENTRY
+#define SEEN(e) granted
+#else
+#define SEEN(e) e
+#endif
+#define SEND_FRAME(e) assert(granted == 0 || INDEX(e) < INDEX(granted) || HOLDS(chosen, SEEN(e)))
+#else
+#define SEND_FRAME(e) skip
+#endif
+
 inline commitUpTo(e, among) {
     printf("%d commits entry %d\n", _pid, e);
     if
@@ -157,7 +172,8 @@ inline commitUpTo(e, among) {
         i = 0;
         chosen = e; chosenInTerm = me.term
     :: else
-    fi
+    fi;
+    SEND_FRAME(e)
 }
 
 active [4] proctype Replica() {
@@ -243,6 +259,9 @@ end:
             sent = 0; e = 0
         }
     }
+#ifdef HOLDER
+    :: d_step { me.role == LEADER && granted == 0 && !HOLDS(chosen, me.log) -> granted = me.log }
+#endif
     :: d_step { _pid < RUNS -> sync(_pid) }
     :: atomic { /* Commit as a leader. */
         me.role == LEADER && me.commit < me.log ->

@@ -138,6 +138,27 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void anAttemptFollowsTheBookmarkThatAFollowerHasBrought() {
+        var follower = new ScriptedGateway(loop);
+        gateway.others.put("follower:1", follower);
+        var hint = new ToProcess.HotKey(YARD, Key.of("slot"), LEADER, List.of("follower:1"));
+        var brought = new SignedBookmark(new Bookmark(1, 5, 11), 1);
+        gateway.send(new ToProcess.Bookmarks(List.of(new SignedBookmark(new Bookmark(1, 5, 10), 1))), hint, berthThrough(110));
+        loop.passMillis(300);
+        rewriteSlot("!");
+        ToGateway.AskTurn ask = askedOf(leader);
+        leader.send(hint, new ToProcess.TurnGrantedAt(ask.id(), ask.turn(), 7, 1_000_000, 102));
+        leader.takeAll(ToGateway.class);
+
+        follower.send(new ToProcess.Bookmarks(List.of(brought)), end(102));
+
+        assertThat(leader.takeAll(ToGateway.class))
+                .hasSize(2)
+                .startsWith(new ToGateway.Bookmarks(List.of(brought)))
+                .hasAtLeastOneElementOfType(ToGateway.Submit.class);
+    }
+
+    @Test
     void aWaitingTurnMovesBackToAShortcutAtItsRankAndKeepsThatUpToDateWithItsView() {
         rewriteSlot("!");
         askedOf(leader);
