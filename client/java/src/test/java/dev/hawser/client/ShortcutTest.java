@@ -143,7 +143,10 @@ class ShortcutTest extends ClientStory {
         gateway.others.put("follower:1", follower);
         var hint = new ToProcess.HotKey(YARD, Key.of("slot"), LEADER, List.of("follower:1"));
         var brought = new SignedBookmark(new Bookmark(1, 5, 11), 1);
-        gateway.send(new ToProcess.Bookmarks(List.of(new SignedBookmark(new Bookmark(1, 5, 10), 1))), hint, berthThrough(110));
+        gateway.send(
+                new ToProcess.Bookmarks(List.of(new SignedBookmark(new Bookmark(1, 5, 10), 1))),
+                hint,
+                berthThrough(110));
         loop.passMillis(300);
         rewriteSlot("!");
         ToGateway.AskTurn ask = askedOf(leader);
