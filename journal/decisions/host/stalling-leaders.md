@@ -12,12 +12,12 @@ By reading we found one more bias. A ping was stamped early in the control loop'
 
 ## The choice
 
-There are now two measures, and neither rises with the load.
+There are now two measures, which rise less with the load.
 
 - **The path** is the lower quartile of 16 pings, sent at the end of the tick, plus the usual waking time of an idle thread. The rule that uses it is unchanged.
 - **The stalls** are counted by a thread that has no other work. It asks to be woken every 20 ms, and misses a sample if it is over 3 ms late. A host that stops it for half of the time, in slices of 5 to 45 ms, makes it miss 44%.
 
-Each ping tells the part that was missed. Stores add up by how much a leader's exceeds its best follower's by more than 28 points, and rest the leader once that comes to 0.2 s.
+Each ping tells the part that was missed. Stores add up by how much a leader's exceeds 28%, or twice its best follower's if that is more, and rest the leader once that comes to 0.2 s.
 That cumulative sum is the quickest test for a given rate of false alarms. These are from [stalls.py](stalling-leaders/stalls.py), with followers that never stall, which is the worst case.
 
 | The leader loses | It is found after |
@@ -42,8 +42,14 @@ On the eight minutes that we have of six real hosts, three would never have lost
 The first version rested one of two starved leaders, and gave its group to a third server that then turned slow and could no longer be compared with anybody. `SlowLeaderTest` caught it.
 Views wait for the slowest group, so a leader is now rested only if it is also worse than every other leader.
 
+**The quartile was not enough.** In the next run on 46 machines the lead moved again, for 10.0 ms against 4.5, from a store that lost 13% of its time to one that lost 8%. A leader at its limit delays even its quickest pings.
+So while a group logs over 640 KB a second, 8 ms are added to the stores that might take over. A store that sends everything 10 ms late is still left. We have not yet seen this on real machines.
+
+Three stores that all lost half of their time moved the lead in the simulation, as a leader's latest reports were compared with its followers' averages, which lag. Its own average must now be clearly worse too, and a store that stalls is not judged by its round trips.
+
 ## What it does not do
 
+- A busy leader whose round trips are only two or three times its followers' keeps the lead until the load falls.
 - A follower that stalls keeps its replica, and only stands last in elections. Such a follower does not show in the p99, its host usually recovers within a minute, and a move copies the whole group.
 - Stalls that come of the load, as under a quota, cost one handover in ten minutes.
 - Until all servers run 0.6.0, none tells of its stalls.

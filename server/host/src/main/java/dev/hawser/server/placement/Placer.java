@@ -52,7 +52,7 @@ public final class Placer {
 
     public Placer(Control control, RoundTrips roundTrips) {
         this.control = control;
-        choice = new StoreChoice(control.paths(), roundTrips);
+        choice = new StoreChoice(control.paths(), roundTrips, control.slowLeaders());
     }
 
     /** Keeps track of how long stores have been away, and leaders slow. */

@@ -153,7 +153,10 @@ public final class Planner {
     }
 
     private Optional<Step> nextLeader() {
-        for (GroupEntry group : layout.groups()) {
+        // The directory comes last, since no step can be taken while its own lead moves.
+        for (GroupEntry group : layout.groups().stream()
+                .sorted(Comparator.comparing(each -> each.number() == Directory.GROUP))
+                .toList()) {
             int preferred = group.preferredLeader();
             Optional<Integer> idlest = candidates(group).stream().min(Comparator.comparingInt(this::leadersOn));
             if (idlest.isPresent()

@@ -35,6 +35,11 @@ public final class SlowLeaders {
     /** Groups that log less than this between two announcements are all about as idle. */
     private static final int IDLE_BYTES = 4 << 10;
 
+    /** That is about 2,000 commits a second. */
+    private static final int BUSY_BYTES = 64 << 10;
+
+    private static final int BUSY_TICKS = 300;
+
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
 
     /** A group's latest announcement, and by how much its slow spells outweigh the others lately. */
@@ -44,6 +49,7 @@ public final class SlowLeaders {
     private final Silence silence;
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
+    private final Map<Integer, Long> busyUntilMicrosByGroup = new TreeMap<>();
     private volatile Set<Integer> resting = Set.of();
     private volatile long restsUntilMicros = Long.MIN_VALUE;
 
@@ -75,7 +81,15 @@ public final class SlowLeaders {
         restsUntilMicros = nowMicros.getAsLong() + restMicros;
     }
 
+    /** Tells whether the group has lately had enough work to delay its servers' other messages. */
+    boolean isBusy(int group) {
+        return nowMicros.getAsLong() < busyUntilMicrosByGroup.getOrDefault(group, Long.MIN_VALUE);
+    }
+
     public void heard(int server, ToServer.Leading leading) {
+        if (leading.loggedBytes() >= BUSY_BYTES) {
+            busyUntilMicrosByGroup.put(leading.group(), nowMicros.getAsLong() + silence.microsOf(BUSY_TICKS));
+        }
         if (leading.replicationMicros() == 0) {
             return;
         }

@@ -59,10 +59,11 @@ final class StallingLeaders {
                 .reduce(near.stream().mapToInt(liveness::stalledPercent).min().orElseThrow(), Math::max);
         Spell spell = byLeader.computeIfAbsent(store, unused -> new Spell());
         spell.calmReports += liveness.stalledPercent(store) < best + CLEAR_PERCENT ? 1 : 0;
-        int excess = spell.excessPercent + percent - best - TOLERATED_PERCENT;
+        int excess = spell.excessPercent + percent - Math.max(TOLERATED_PERCENT, 2 * best);
         spell.excessPercent = Math.max(0, Math.min(excess, FULL_EXCESS_PERCENT));
         SlowLeaders slow = control.slowLeaders();
         if (excess >= FULL_EXCESS_PERCENT
+                && liveness.stalledPercent(store) >= best + Math.max(best, CLEAR_PERCENT)
                 && !slow.isSlow(store)
                 && (!slow.isAnySlow() || spell.calmReports >= CALM_REPORTS)) {
             Set<Integer> unfit = new TreeSet<>(List.of(store));

@@ -27,6 +27,9 @@ final class StoreChoice {
     private static final double FACTOR = 1.5;
     private static final long NOTICEABLE_MICROS = 1_000;
 
+    /** A full load has added up to this much to the latency of a store that was as good as any, so that needs no trial. */
+    private static final long BUSY_BURDEN_MICROS = 8_000;
+
     /** A host withholds cores for 20 to 50 s on end, so a much later handover would come when it is no longer needed. */
     private static final int LEADER_PATIENCE_TICKS = 100;
 
@@ -51,6 +54,7 @@ final class StoreChoice {
 
     private final Paths paths;
     private final RoundTrips roundTrips;
+    private final SlowLeaders leaders;
 
     /** For each group, by how many ticks the spells in which its leader was far slower have lately outweighed the others. */
     private final Map<Integer, Integer> slowLeaderTicks = new HashMap<>();
@@ -67,7 +71,8 @@ final class StoreChoice {
     private long graceEndTick;
     private long ticks;
 
-    StoreChoice(Paths paths, RoundTrips roundTrips) {
+    StoreChoice(Paths paths, RoundTrips roundTrips, SlowLeaders leaders) {
+        this.leaders = leaders;
         this.paths = paths;
         this.roundTrips = roundTrips;
     }
@@ -178,7 +183,7 @@ final class StoreChoice {
                         leader,
                         paths.liveness().latencyMicros(leader),
                         candidates(group, layout, health),
-                        burdenMicros);
+                        Math.max(burdenMicros, leastBurdenMicros(group)));
     }
 
     private Optional<Change> betterFollower(GroupEntry group, Layout layout, Planner.Health health) {
@@ -191,12 +196,18 @@ final class StoreChoice {
                 .filter(store -> store != group.preferredLeader())
                 .max(Comparator.comparingLong(paths.liveness()::latencyMicros))
                 .flatMap(worst -> farBetter(
-                        worst, paths.liveness().latencyMicros(worst), spares(group, worst, layout, health), 0));
+                        worst, paths.liveness().latencyMicros(worst), spares(group, worst, layout, health), leastBurdenMicros(group)));
+    }
+
+    private long leastBurdenMicros(GroupEntry group) {
+        return leaders.isBusy(group.number()) ? BUSY_BURDEN_MICROS : 0;
     }
 
     private Optional<Change> farBetter(int from, long fromMicros, Stream<Integer> stores, long addedMicros) {
         return stores.map(store ->
                         new Change(from, fromMicros, store, paths.liveness().latencyMicros(store)))
+                // Stalls make the round trips erratic, and have a rule of their own.
+                .filter(change -> paths.liveness().stalledPercent(from) < StallingLeaders.CLEAR_PERCENT)
                 .filter(change -> change.to != from && change.toMicros > 0)
                 .min(Comparator.comparingLong(Change::toMicros))
                 .filter(change -> fromMicros > FACTOR * (change.toMicros + addedMicros) + NOTICEABLE_MICROS);

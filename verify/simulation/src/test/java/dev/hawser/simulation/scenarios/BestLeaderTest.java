@@ -127,6 +127,20 @@ class BestLeaderTest {
         Stutter.run(story, stores, millis, dice, percentOf);
     }
 
+    /** Even the lower quartile of those was twice as long. */
+    @Test
+    void aBusyLeaderIsLeftOnlyForAFarLongerRoundTrip() {
+        Writers bulk = new Writers(story, 1)
+                .repeat("bulk", (writer, tx) -> writer.share("share0").map("blobs", Integer.class, String.class)
+                        .put(tx, 0, String.valueOf(writer.commits % 10).repeat(70_000)));
+        story.cluster.meshes().makeLate(first.id(), 3 * ROUND_TRIP_MICROS / 2);
+        assertThat(handOversIn(40, () -> {})).isZero();
+
+        story.cluster.meshes().makeLate(first.id(), 12_000);
+        assertThat(handOversIn(20, () -> {})).isEqualTo(1);
+        bulk.finish();
+    }
+
     private int term() {
         return new Operator(story)
                 .awaitStatus(ClusterStatus::settled)
