@@ -196,7 +196,10 @@ final class StoreChoice {
                 .filter(store -> store != group.preferredLeader())
                 .max(Comparator.comparingLong(paths.liveness()::latencyMicros))
                 .flatMap(worst -> farBetter(
-                        worst, paths.liveness().latencyMicros(worst), spares(group, worst, layout, health), leastBurdenMicros(group)));
+                        worst,
+                        paths.liveness().latencyMicros(worst),
+                        spares(group, worst, layout, health),
+                        leastBurdenMicros(group)));
     }
 
     private long leastBurdenMicros(GroupEntry group) {

@@ -131,8 +131,11 @@ class BestLeaderTest {
     @Test
     void aBusyLeaderIsLeftOnlyForAFarLongerRoundTrip() {
         Writers bulk = new Writers(story, 1)
-                .repeat("bulk", (writer, tx) -> writer.share("share0").map("blobs", Integer.class, String.class)
-                        .put(tx, 0, String.valueOf(writer.commits % 10).repeat(70_000)));
+                .repeat(
+                        "bulk",
+                        (writer, tx) -> writer.share("share0")
+                                .map("blobs", Integer.class, String.class)
+                                .put(tx, 0, String.valueOf(writer.commits % 10).repeat(70_000)));
         story.cluster.meshes().makeLate(first.id(), 3 * ROUND_TRIP_MICROS / 2);
         assertThat(handOversIn(40, () -> {})).isZero();
 
