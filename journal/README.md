@@ -40,6 +40,7 @@ The Java client, and the rules that TypeScript shares.
 | [useless-turns](decisions/client/useless-turns.md) | Why were four clients slower than one? | current |
 | [order-of-writes](decisions/client/order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, without one round trip for each? | current |
 | [deleting-in-the-client](decisions/client/deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? | current |
+| [cheap-deliveries](decisions/client/cheap-deliveries.md) | What does a delivery cost the Java client, and what else does a client pay for? | current |
 | [client-views](decisions/client/client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? | current |
 | [lost-group](decisions/client/lost-group.md) | How does a view move on without a share whose group is down, and take it back? | current |
 | [true-answers](decisions/client/true-answers.md) | How is an effect ordered after its cause, and what is a call told when it runs out of time? | current |

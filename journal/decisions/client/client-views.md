@@ -1,6 +1,6 @@
 # How a process keeps versions of its shares
 
-**Status: current.**
+**Status: current.** [cheap-deliveries](cheap-deliveries.md) has later changes to folds and tails.
 
 ## The problem
 
