@@ -1,6 +1,6 @@
 # An uneven split ends the lease of a holder behind mapped ports
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the record.
 
@@ -8,8 +8,8 @@ Reports: none. Harm: broken promise. State: open.
 
 **Cause.** A gateway names those that it does not hear by their advertised addresses. Both clients [repeat their words](a-split-of-the-servers-ends-a-live-holders-lease.md) only to those of their own addresses that are named, and so to none.
 
-**Fix.** None has been tried. A client could also repeat its words to each given address that the cluster does not advertise.
+**Fix.** An address that the cluster does not advertise may lead to any gateway. So while a gateway is named whose address they were not given, both clients also repeat their words to all such addresses that they have.
 
-**Test.** The last case of `routes.test.ts` is expected to fail. The Java client has no such test.
+**Cost.** Such a holder has a session with each of its addresses while its gateway misses another and it lacks something, and not only with the far ones.
 
-**For users.** If the servers split unevenly, a running holder that reaches the gateways only under other addresses than they advertise can lose its leases on the larger side.
+**Test.** The last case of `routes.test.ts`, which was expected to fail, and `AddressesBehindMappedPortsTest` for Java. The run on real servers has not been repeated.

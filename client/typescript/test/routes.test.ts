@@ -465,8 +465,7 @@ test('words on leases also go to the gateways that the present one does not hear
   expect(hearing()).toEqual([first.host]);
 });
 
-// journal/bugs/a-split-ends-a-lease-behind-mapped-ports.md
-test.fails('they do so too if the process knows the gateways under other addresses', async () => {
+test('they do so too if the process knows the gateways under other addresses', async () => {
   const { connection, links, first, others, lacking } = await start(HOSTS, [1], false);
   for (const host of HOSTS) lacking.add(host);
   const advertised = others.map((host) => host.replace(':1', ':7400'));

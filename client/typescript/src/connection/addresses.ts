@@ -14,6 +14,8 @@ const MAX_LEARNED = 64;
  * the cluster are tried once every given one has failed. They may all be out of this process's reach, so they take turns with the given ones.
  */
 export class Addresses {
+  /** The gateways that the cluster has last listed. */
+  advertised: readonly string[] = [];
   readonly #urls: string[];
   #next: number;
   #learned: string[] = [];
@@ -130,6 +132,13 @@ export class Addresses {
   /** Returns those of some advertised addresses that the process may dial, the given ones first. */
   known(hosts: readonly string[]): string[] {
     return this.all.filter((url) => hosts.includes(hostOf(url)));
+  }
+
+  /** Returns the addresses that may lead to any of some gateways. One that the cluster does not advertise may lead to any that was not given, as a mapped port does. */
+  mayLeadTo(hosts: readonly string[], avoided: string | undefined): string[] {
+    const lacksAny = hosts.some((host) => !this.hosts.includes(host));
+    const mayBeNamed = (host: string) => hosts.includes(host) || (lacksAny && !this.advertised.includes(host));
+    return this.all.filter((url) => url !== avoided && mayBeNamed(hostOf(url)));
   }
 
   /** Returns all given addresses but one, in the order in which they would be dialled. */

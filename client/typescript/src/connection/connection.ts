@@ -486,10 +486,11 @@ export class Connection {
       this.clusterTime = { time: message.time, askedAt: this.#helloSentAt };
       this.#onGateways(message.gateways);
     } else if (message.kind === 'gateways') {
+      this.#addresses.advertised = message.addresses;
       this.#onGateways(message.addresses);
     } else if (message.kind === 'outOfTouch') {
       this.#chooser.onOutOfTouch(message.gateways);
-      this.#farSide.setGateways(this.#addresses.known(message.gateways));
+      this.#farSide.setGateways(this.#addresses.mayLeadTo(message.gateways, this.#session?.url));
     } else if (message.kind === 'bookmarks') {
       const elected = this.bookmarks.groupsInANewEra(message.bookmarks);
       if (!this.bookmarks.noteFromMainSession(message.bookmarks)) {

@@ -28,6 +28,7 @@ final class AddressBook {
     private final Set<String> leadingElsewhere = new HashSet<>();
     private @Nullable String movedOverAt;
     private List<String> learned = List.of();
+    private List<String> advertised = List.of();
     private int nextGiven;
     private int triedInPass;
     private int failures;
@@ -232,6 +233,18 @@ final class AddressBook {
 
     void forgetFailures() {
         failures = 0;
+    }
+
+    void onAdvertised(List<String> gateways) {
+        advertised = gateways;
+    }
+
+    /** Returns the addresses that may lead to any of some gateways. One that the cluster does not advertise may lead to any that was not given, as a mapped port does. */
+    List<String> mayLeadTo(List<String> gateways, String avoided) {
+        boolean lacksAny = !given.containsAll(gateways);
+        return allBut(avoided).stream()
+                .filter(address -> gateways.contains(address) || (lacksAny && !advertised.contains(address)))
+                .toList();
     }
 
     void learn(List<String> gateways) {

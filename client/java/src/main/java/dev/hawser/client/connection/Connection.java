@@ -479,9 +479,7 @@ public final class Connection {
             chooser.onReferral(referral);
         } else if (message instanceof ToProcess.OutOfTouch named && chooser != null) {
             chooser.onOutOfTouch(named.gateways());
-            farSide.setGateways(addresses().allBut(from.address()).stream()
-                    .filter(named.gateways()::contains)
-                    .toList());
+            farSide.setGateways(addresses().mayLeadTo(named.gateways(), from.address()));
         } else if (message instanceof ToProcess.Fallbacks fallbacks) {
             addresses().rank(fallbacks.gateways(), from.address());
         } else if (message instanceof ToProcess.Gateways gateways) {
@@ -527,6 +525,7 @@ public final class Connection {
 
     /** A gateway keeps only those of the given addresses that it knows, so it is told them again when it knows of more. */
     private void onGateways(Session from, List<String> gateways) {
+        addresses().onAdvertised(gateways);
         if (settings.learnsGateways()) {
             addresses().learn(gateways);
         }
