@@ -104,6 +104,7 @@ The directory, groups, shares and what servers know of each other.
 | [rolling-upgrades](decisions/cluster/rolling-upgrades.md) | How does a cluster change its version while it serves? | current |
 | [leaving-old-versions](decisions/cluster/leaving-old-versions.md) | How does a server tell a cluster that has not switched from one that was stopped on old folders? | current |
 | [directory](decisions/cluster/directory.md) | Who knows where groups and shares are, and how do replicas move? | partly replaced |
+| [who-watches-whom](decisions/cluster/who-watches-whom.md) | How do many gateways avoid a heartbeat for each pair? | current |
 | [colocation](decisions/cluster/colocation.md) | How do the shares of one port stay in one group? | current |
 | [directory-changes](decisions/cluster/directory-changes.md) | How does a change to the directory avoid the cost of all shares? | current |
 | [moving-shares](decisions/cluster/moving-shares.md) | How does a share change its group under load, and why does an attempt name its groups? | partly replaced |

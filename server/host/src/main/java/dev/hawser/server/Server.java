@@ -412,7 +412,7 @@ public final class Server {
         if (saved != null) {
             control.copy().resume(saved);
         }
-        timers.add(heartbeats.start());
+        heartbeats.start();
         witnesses.start(this::reconcile);
         timers.add(loop.every(paths.silence().tickMicros(), this::tick));
         timers.add(loop.every(paths.silence().microsOf(ClockFile.PERIOD_TICKS), this::saveClockAndWitnesses));
@@ -426,6 +426,7 @@ public final class Server {
     }
 
     private void tick() {
+        heartbeats.tick();
         membership.keepRegistered();
         deletions.tick();
         revocations.tick();

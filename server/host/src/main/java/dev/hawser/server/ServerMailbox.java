@@ -82,6 +82,10 @@ record ServerMailbox(
             if (splitter != null) {
                 splitter.onOpened(from, opened);
             }
+        } else if (message instanceof ToServer.OthersAlive news) {
+            heartbeats.onOthersAlive(from, news);
+        } else if (message instanceof ToServer.Watching) {
+            heartbeats.onWatching(from);
         } else if (message instanceof ToServer.HistoryFull) {
             paths.liveness().onHistoryFull();
         } else if (message instanceof ToServer.Ping ping) {

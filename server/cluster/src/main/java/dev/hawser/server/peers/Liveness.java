@@ -190,6 +190,11 @@ public final class Liveness {
 
     /** Takes a heartbeat, which may be this server's own. */
     public void onHeartbeat(int server, ToServer.Alive heartbeat) {
+        onHeartbeat(server, heartbeat, 0);
+    }
+
+    /** Takes one that a store has passed on, after so many periods. */
+    public void onHeartbeat(int server, ToServer.Alive heartbeat, int ageInBeats) {
         long now = monotonicMicros.getAsLong();
         Peer peer = peer(server);
         Heard before = ifUp(server);
@@ -207,7 +212,7 @@ public final class Liveness {
             heartbeat.fitToLead().forEach(group -> fitSince.put(group, fitBefore.getOrDefault(group, newlyFitSince)));
         }
         peer.heard = new Heard(heartbeat, upSince, fitSince);
-        peer.silenceMicros.set(0);
+        peer.silenceMicros.accumulateAndGet(ageInBeats * silence.heartbeatMicros(), Math::min);
     }
 
     /** Counts a heartbeat's period of silence. */
@@ -224,6 +229,11 @@ public final class Liveness {
     /** Tells whether the server has been silent for so long that the direct path to it is not trusted. */
     boolean isUnheard(int server) {
         return peer(server).silenceMicros.get() >= silence.bypassMicros();
+    }
+
+    /** Tells whether it will be, unless it is heard in the period that the next tick begins. */
+    public boolean isAboutToBeUnheard(int server) {
+        return peer(server).silenceMicros.get() + 2 * silence.heartbeatMicros() >= silence.bypassMicros();
     }
 
     private Peer peer(int server) {

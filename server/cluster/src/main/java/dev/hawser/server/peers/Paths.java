@@ -1,5 +1,6 @@
 package dev.hawser.server.peers;
 
+import java.util.HashSet;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
@@ -47,6 +48,12 @@ public final class Paths implements Mesh {
     private final Map<Mailbox, Long> forwardedUntilMicros = new ConcurrentHashMap<>();
 
     private volatile Map<Integer, Integer> viaByServer = Map.of();
+
+    /** The same, and the way to each gateway whose direct path nobody watches. */
+    private volatile Map<Integer, Integer> allWays = Map.of();
+
+    private int relay;
+    private Set<Integer> unwatched = Set.of();
     private volatile Map<Cut, Long> silenceMicrosByCut = Map.of();
     private volatile List<Integer> inTouch = List.of();
 
@@ -111,6 +118,27 @@ public final class Paths implements Mesh {
         }
     }
 
+    /** Returns the servers that any of these has last said that it misses, or is missed by. */
+    public Set<Integer> missedBy(List<Integer> servers) {
+        Set<Integer> missed = new HashSet<>();
+        for (int server : servers) {
+            ToServer.Gaps gaps = gapsByServer.get(server);
+            if (gaps != null) {
+                missed.addAll(gaps.unheard());
+                missed.addAll(gaps.unheardBy());
+            }
+        }
+        return missed;
+    }
+
+    /** Says, for the next tick, which gateways this one hears of only from a store. Messages to them take that way, which is known to work. */
+    public void relyOn(int store, Set<Integer> gateways) {
+        relay = store;
+        unwatched = gateways;
+        // They say no more whom they miss, and so are no way round to anybody.
+        gapsByServer.keySet().removeAll(gateways);
+    }
+
     /** Counts a heartbeat's period of silence, chooses the way to each of the other servers anew, and returns what to tell them. */
     public ToServer.Gaps tickServers(Set<Integer> others) {
         liveness.tick(others);
@@ -125,6 +153,9 @@ public final class Paths implements Mesh {
             }
         }
         viaByServer = ways;
+        Map<Integer, Integer> all = new HashMap<>(ways);
+        unwatched.forEach(gateway -> all.putIfAbsent(gateway, relay));
+        allWays = all;
         relaying.removeIf(relayed -> !direct.isCarrying(relayed.to()));
         relaying.forEach(this::tellOf);
         inTouch = those(others, peer -> !liveness.isUnheard(peer) && !missesSelf(peer));
@@ -187,7 +218,7 @@ public final class Paths implements Mesh {
         return servers.stream().filter(test).sorted().toList();
     }
 
-    // The mesh. While nobody is missed, a message costs one look at an empty map.
+    // The mesh. A message costs one look at a map, which in a store is empty while nobody is missed.
 
     @Override
     public void send(Mailbox to, byte[] message) {
@@ -201,7 +232,7 @@ public final class Paths implements Mesh {
 
     @Override
     public void sendUnhurried(Mailbox to, byte[] message) {
-        if (hasWayRoundTo(to.server())) {
+        if (allWays.containsKey(to.server())) {
             send(to, message);
         } else {
             direct.sendUnhurried(to, message);
@@ -209,7 +240,7 @@ public final class Paths implements Mesh {
     }
 
     private void send(Mailbox to, byte[] message, boolean ahead) {
-        Map<Integer, Integer> ways = viaByServer;
+        Map<Integer, Integer> ways = allWays;
         Integer via = ways.isEmpty() ? null : ways.get(to.server());
         if (via == null) {
             sendDirectly(to, message, ahead);
@@ -237,7 +268,7 @@ public final class Paths implements Mesh {
     /** This server knows the first half of a way round, and the third server tells it of the second. */
     @Override
     public boolean isCarrying(Mailbox to) {
-        Integer via = viaByServer.get(to.server());
+        Integer via = allWays.get(to.server());
         if (via == null) {
             return direct.isCarrying(to);
         }

@@ -251,6 +251,33 @@ public sealed interface ToServer extends Message {
     @Kind(231)
     record Opened(List<List<Integer>> sessions) implements ToServer {}
 
+    /**
+     * Goes with a store's heartbeat to some of the servers that are only gateways, and passes on the heartbeats of all of those.
+     */
+    @Kind(232)
+    record OthersAlive(List<Heard> gateways) implements ToServer {
+        public static final int FIRST_VERSION = 11;
+
+        /** A gateway's last heartbeat, and for how many periods the store has had no later one. */
+        public record Heard(int server, int missedBeats, Alive heartbeat) {
+            public void write(ByteWriter out) {
+                heartbeat.write(out.writeVarint(server).writeVarint(missedBeats));
+            }
+
+            public static Heard read(ByteReader in) {
+                int server = in.readInt();
+                int missedBeats = in.readInt();
+                ToServer heartbeat = ToServer.read(in);
+                ByteReader.require(heartbeat instanceof Alive, "a store has passed on something else than a heartbeat");
+                return new Heard(server, missedBeats, (Alive) heartbeat);
+            }
+        }
+    }
+
+    /** Goes with a gateway's heartbeat to another, and asks for that one's own heartbeats for a while. */
+    @Kind(233)
+    record Watching() implements ToServer {}
+
     @Override
     default void write(ByteWriter out) {
         ToServerCodec.write(this, out);

@@ -27,6 +27,10 @@ import java.util.stream.IntStream;
 public final class RoundTrips {
     private static final int PING_EVERY_TICKS = 2;
     private static final int KEPT_PINGS = 16;
+
+    /** The median of so many stands for all. The others do not answer, which would be a packet of its own. */
+    private static final int TIMED_GATEWAYS = 16;
+
     private static final long CLEAR_MICROS = 500;
 
     private final Control control;
@@ -94,7 +98,8 @@ public final class RoundTrips {
             return;
         }
         List<Member> peers = peersIn(directory.layout());
-        long[] toGateways = sortedMicros(peers, Member::gateway);
+        List<Integer> timed = timedGatewaysIn(directory.layout());
+        long[] toGateways = sortedMicros(peers, peer -> timed.contains(peer.id()));
         long[] toStores = sortedMicros(peers, Member::store);
         long latency = toGateways.length == 0 || toStores.length == 0
                 ? 0
@@ -108,7 +113,18 @@ public final class RoundTrips {
 
     public void onPing(int store, ToServer.Ping ping) {
         note(store, ping);
-        courier.send(Mailbox.ofServer(store), new ToServer.Pong(ping.sentAtMicros()));
+        Directory directory = control.copy().latest();
+        // Only a store ticks.
+        if (ticks > 0 || directory == null || timedGatewaysIn(directory.layout()).contains(control.self())) {
+            courier.send(Mailbox.ofServer(store), new ToServer.Pong(ping.sentAtMicros()));
+        }
+    }
+
+    /** Returns gateways that are evenly spread over the ids. All stores time the same ones, so that their figures compare. */
+    private static List<Integer> timedGatewaysIn(Layout layout) {
+        List<Integer> all = layout.members().stream().filter(server -> server.member().gateway()).map(ServerEntry::id).toList();
+        int count = Math.min(all.size(), TIMED_GATEWAYS);
+        return IntStream.range(0, count).mapToObj(place -> all.get(place * all.size() / count)).toList();
     }
 
     public void onPong(int peer, ToServer.Pong pong) {

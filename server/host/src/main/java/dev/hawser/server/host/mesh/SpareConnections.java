@@ -1,5 +1,6 @@
 package dev.hawser.server.host.mesh;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
@@ -18,14 +19,24 @@ import org.jspecify.annotations.Nullable;
  * queue for two threads while every view in the cluster waited. So servers tell each other which loops their mailboxes
  * are on, and each loop stays connected to those that it might talk to. That also finds the connections which a restart
  * has killed, before a commit is lost in one.
+ *
+ * <p>The list goes out every second for a while after it has changed, or a connection with the other server has been made or lost.
+ * Otherwise it goes just often enough to keep the connections from being closed as idle.
  */
 final class SpareConnections {
     private static final int ENTRY_BYTES = 2 * Integer.BYTES;
+    private static final int ROUNDS_AFTER_A_CHANGE = 5;
+    private static final int ROUNDS_AT_REST = 20;
 
     private record Log(NettyLoop loop, Sender sender) {}
 
     private final NettyMesh mesh;
+    private final Map<Integer, Long> changedInRoundByServer = new ConcurrentHashMap<>();
+    private final Map<Integer, byte[]> listsByServer = new ConcurrentHashMap<>();
     private volatile @Nullable Log log;
+    private volatile long round;
+    private Map<Integer, Integer> told = Map.of();
+    private long changedInRound;
 
     SpareConnections(NettyMesh mesh) {
         this.mesh = mesh;
@@ -39,18 +50,43 @@ final class SpareConnections {
         log = new Log(loop, sender);
     }
 
+    /** Any thread may call it. */
+    void onChangeOfConnections(int server) {
+        changedInRoundByServer.put(server, round);
+    }
+
     private void tellOfMailboxes() {
         Map<Integer, Integer> loopsByTag = mesh.loopsByTag();
+        long now = round + 1;
+        round = now;
+        if (!loopsByTag.equals(told)) {
+            told = loopsByTag;
+            changedInRound = now;
+        }
         var out = ByteBuffer.allocate(loopsByTag.size() * ENTRY_BYTES);
         loopsByTag.forEach((tag, loopIndex) -> out.putInt(tag).putInt(loopIndex));
         for (int server : mesh.addressBook().reachable()) {
-            mesh.senderOf(0).send(server, Tags.MAILBOXES, out.array());
+            long lastChange = Math.max(changedInRound, changedInRoundByServer.computeIfAbsent(server, unused -> now));
+            boolean isUnsettled = now - lastChange <= ROUNDS_AFTER_A_CHANGE;
+            if (isUnsettled || (now + server) % ROUNDS_AT_REST == 0) {
+                mesh.senderOf(0).send(server, Tags.MAILBOXES, out.array());
+            }
+            // The other may have noticed no change, as when a mailbox has been opened here.
+            byte[] theirs = listsByServer.get(server);
+            if (isUnsettled && theirs != null) {
+                keepOpen(server, theirs);
+            }
         }
     }
 
     /** Takes another server's list of its mailboxes. */
     void onMailboxes(int server, byte[] list) {
         ByteReader.require(list.length % ENTRY_BYTES == 0, "a list of mailboxes is cut short");
+        listsByServer.put(server, list);
+        keepOpen(server, list);
+    }
+
+    private void keepOpen(int server, byte[] list) {
         kindsNeededByLoop().forEach((ownLoop, needed) -> {
             Map<Integer, Integer> partners = loopsByTag(list, needed);
             mesh.loops().get(ownLoop).execute(() -> mesh.senderOf(ownLoop).keepOpen(server, partners));
