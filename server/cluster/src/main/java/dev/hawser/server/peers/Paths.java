@@ -1,6 +1,5 @@
 package dev.hawser.server.peers;
 
-import java.util.HashSet;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.runtime.Loop;
@@ -11,6 +10,7 @@ import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.memory.Sizes;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -115,16 +115,23 @@ public final class RoundTrips {
         note(store, ping);
         Directory directory = control.copy().latest();
         // Only a store ticks.
-        if (ticks > 0 || directory == null || timedGatewaysIn(directory.layout()).contains(control.self())) {
+        if (ticks > 0
+                || directory == null
+                || timedGatewaysIn(directory.layout()).contains(control.self())) {
             courier.send(Mailbox.ofServer(store), new ToServer.Pong(ping.sentAtMicros()));
         }
     }
 
     /** Returns gateways that are evenly spread over the ids. All stores time the same ones, so that their figures compare. */
     private static List<Integer> timedGatewaysIn(Layout layout) {
-        List<Integer> all = layout.members().stream().filter(server -> server.member().gateway()).map(ServerEntry::id).toList();
+        List<Integer> all = layout.members().stream()
+                .filter(server -> server.member().gateway())
+                .map(ServerEntry::id)
+                .toList();
         int count = Math.min(all.size(), TIMED_GATEWAYS);
-        return IntStream.range(0, count).mapToObj(place -> all.get(place * all.size() / count)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(place -> all.get(place * all.size() / count))
+                .toList();
     }
 
     public void onPong(int peer, ToServer.Pong pong) {

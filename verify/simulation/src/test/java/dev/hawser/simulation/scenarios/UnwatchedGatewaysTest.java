@@ -42,7 +42,9 @@ class UnwatchedGatewaysTest {
 
         story.passMillis(1_000);
 
-        assertThat(betweenGateways).anyMatch(ToServer.Alive.class::isInstance).noneMatch(ToServer.Watching.class::isInstance);
+        assertThat(betweenGateways)
+                .anyMatch(ToServer.Alive.class::isInstance)
+                .noneMatch(ToServer.Watching.class::isInstance);
     }
 
     @Test
@@ -60,7 +62,9 @@ class UnwatchedGatewaysTest {
         gateways.get(1).cutPower();
         story.passMillis(2_000);
         long beganMicros = story.cluster.timeline().nowMicros();
-        assertThat(statusAt(gateways.get(0)).servers()).filteredOn(server -> !server.up()).hasSize(1);
+        assertThat(statusAt(gateways.get(0)).servers())
+                .filteredOn(server -> !server.up())
+                .hasSize(1);
         assertThat(story.cluster.timeline().nowMicros() - beganMicros).isLessThan(1_000_000);
 
         gateways.get(1).start();
@@ -82,7 +86,8 @@ class UnwatchedGatewaysTest {
         cut(far, List.of(stranded, relay));
         story.passMillis(1_200);
 
-        assertThat(story.await(client.hawser().runAsync(tx -> client.share(share).counter("n").add(tx, 1))))
+        assertThat(story.await(client.hawser()
+                        .runAsync(tx -> client.share(share).counter("n").add(tx, 1))))
                 .isInstanceOf(Outcome.Committed.class);
     }
 
@@ -106,7 +111,11 @@ class UnwatchedGatewaysTest {
         SimulatedServer watcher = gateways.get(0);
         SimulatedClient operator = story.cluster.connect(pinnedTo(gateways.get(1)), List.of());
         Runnable feed = Wiretap.starveOfDirectory(story.cluster, watcher.id());
-        var unused = story.cluster.meshes().tap((from, to, parcel) -> to.server() != watcher.id() || Wiretap.unpackForServer(to, parcel).stream().noneMatch(ToServer.OthersAlive.class::isInstance));
+        var unused = story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.server() != watcher.id()
+                        || Wiretap.unpackForServer(to, parcel).stream()
+                                .noneMatch(ToServer.OthersAlive.class::isInstance));
         story.passMillis(300);
         story.await(operator.hawser().adminAsync("start-read-only", "{}"));
 
@@ -116,12 +125,16 @@ class UnwatchedGatewaysTest {
         }
         assertThat(betweenGateways).anyMatch(ToServer.Watching.class::isInstance);
         story.passMillis(1_000);
-        assertThat(watcher.catalog().mayLackRevocations()).as("once it is overdue").isTrue();
+        assertThat(watcher.catalog().mayLackRevocations())
+                .as("once it is overdue")
+                .isTrue();
         feed.run();
     }
 
     private void begin(int count) {
-        gateways = IntStream.range(0, count).mapToObj(unused -> story.cluster.addServer(false, true)).toList();
+        gateways = IntStream.range(0, count)
+                .mapToObj(unused -> story.cluster.addServer(false, true))
+                .toList();
         gateways.forEach(SimulatedServer::start);
         story.cluster.awaitReady();
         story.passMillis(4_000);
@@ -141,7 +154,11 @@ class UnwatchedGatewaysTest {
 
     private SimulatedClient pinnedTo(SimulatedServer gateway) {
         SimulatedClient client = story.cluster.newClient(0, List.of(gateway));
-        story.cluster.network().partition(client.process().host()::equals, host -> SimulatedServer.isServer(host) && !host.equals(gateway.host()));
+        story.cluster
+                .network()
+                .partition(
+                        client.process().host()::equals,
+                        host -> SimulatedServer.isServer(host) && !host.equals(gateway.host()));
         return client;
     }
 

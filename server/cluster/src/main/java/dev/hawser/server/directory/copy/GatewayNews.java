@@ -60,7 +60,8 @@ final class GatewayNews {
             List<Integer> stores = directory.layout().wantedStores();
             relay = relayOf(paths.self(), stores);
             Set<Integer> missed = paths.missedBy(stores);
-            boolean isInDoubt = missed.contains(paths.self()) || stores.stream().anyMatch(paths.liveness()::isAboutToBeUnheard);
+            boolean isInDoubt =
+                    missed.contains(paths.self()) || stores.stream().anyMatch(paths.liveness()::isAboutToBeUnheard);
             for (int gateway : gateways) {
                 if (gateway != paths.self()) {
                     boolean isRelayed = isWithin(doubtBeats, relayedAtBeatByGateway.get(gateway));

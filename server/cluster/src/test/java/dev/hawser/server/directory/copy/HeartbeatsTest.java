@@ -46,7 +46,7 @@ class HeartbeatsTest {
                 () -> new Heartbeats.Fitness(
                         true, List.of(), false, 0, Heap.Level.ROOMY, List.of(), Room.BOUNDLESS, 0, 0));
         heartbeats.start();
-loop.every(Silence.SHIPPED.tickMicros(), heartbeats::tick);
+        loop.every(Silence.SHIPPED.tickMicros(), heartbeats::tick);
     }
 
     @AfterEach

@@ -1,6 +1,5 @@
 package dev.hawser.server.host.mesh;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.net.NettyLoop;
@@ -10,6 +9,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
