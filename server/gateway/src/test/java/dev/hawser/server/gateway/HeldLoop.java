@@ -12,6 +12,9 @@ final class HeldLoop implements Loop {
     private final List<Runnable> waiting = new ArrayList<>();
     private boolean isHeld;
 
+    /** How many it has been given. */
+    int tasks;
+
     HeldLoop(Loop loop) {
         this.loop = loop;
     }
@@ -28,6 +31,7 @@ final class HeldLoop implements Loop {
 
     @Override
     public void execute(Runnable task) {
+        tasks++;
         if (isHeld) {
             waiting.add(task);
         } else {

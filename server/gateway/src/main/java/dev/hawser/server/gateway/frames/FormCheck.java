@@ -153,7 +153,7 @@ final class FormCheck implements Piece {
         Search(FormWitnesses witnesses, ShareWindow window, long view) {
             this.witnesses = witnesses;
             witnesses.clear();
-            later = new FoldedChanges(window.tail().through(view));
+            later = new FoldedChanges(window.fromBaseThrough(view));
             base = window.base().objects().scan(witnesses.form.range());
             hasMoreInBase = base.next();
         }

@@ -77,21 +77,20 @@ final class Frame {
         for (Capture.Source source : sources) {
             long oldView = source.oldView();
             ShareWindow window = source.window();
-            Entries entries = window.tail().through(view);
             boolean needsAll = oldView == Capture.NO_COPY || oldView < window.horizon();
-            ResumePoint point = needsAll || oldView < window.baseTime() ? resumePoints.apply(source.share()) : null;
+            ResumePoint point = needsAll || oldView < window.tailAfter() ? resumePoints.apply(source.share()) : null;
             if (point != null && point.liesWithin(window.horizon(), view)) {
                 counts.netChanges++;
                 point.stretches().forEach(stretch -> frame.oldestView = Math.min(frame.oldestView, stretch.view()));
-                frame.addBase(NetChangePiece.resumed(point, window.base(), entries), window);
+                frame.addBase(NetChangePiece.resumed(point, window.base(), window.fromBaseThrough(view)), window);
             } else if (needsAll) {
                 counts.freshCopies++;
-                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), entries), window);
-            } else if (oldView < window.baseTime()) {
+                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), window.fromBaseThrough(view)), window);
+            } else if (oldView < window.tailAfter()) {
                 counts.netChanges++;
-                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), entries), window);
+                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), window.fromBaseThrough(view)), window);
             } else {
-                frame.addTail(source.share(), entries.after(oldView), window, counts);
+                frame.addTail(source.share(), window.tail().through(view).after(oldView), window, counts);
             }
         }
         return frame;

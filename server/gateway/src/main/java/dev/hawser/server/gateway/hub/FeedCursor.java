@@ -5,7 +5,7 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Follow;
 import dev.hawser.server.peers.ToHub.Feed;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.stream.Stream;
 import java.util.function.Consumer;
 
 /**
@@ -46,8 +46,9 @@ final class FeedCursor {
     }
 
     /** Asks for the entries of exactly these shares from now on. */
-    void askFor(SortedSet<Integer> shares) {
-        filter = new FeedFilter(nextFilter(), shares.size() > MAX_LISTED_SHARES ? List.of() : List.copyOf(shares));
+    void askFor(Stream<Integer> shares) {
+        List<Integer> listed = shares.distinct().limit(MAX_LISTED_SHARES + 1).sorted().toList();
+        filter = new FeedFilter(nextFilter(), listed.size() > MAX_LISTED_SHARES ? List.of() : listed);
         follow(!started);
     }
 

@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +41,16 @@ final class FollowedGroup {
     /** A share that will be in the feed from a filter on, with what the hub has of it from its last group, if anything. */
     private record Awaited(
             ShareTap tap, long filter, @Nullable HeldShare resuming) {}
+
+    /**
+     * What the hub as a whole asks of the shares in one tick.
+     *
+     * @param limitBytes the size at which a tail is cut however young it is
+     * @param isShortOfMemory whether copies that nobody uses, and deletes, are dropped at once
+     * @param hasTooManyIdle whether those copies are dropped at once in any case
+     * @param closedInAllGroups no view can pass a group that lags, and none may lie below a base. So nothing later is folded ahead
+     */
+    record Sweep(int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle, long closedInAllGroups) {}
 
     /** What a followed group needs of its hub. */
     interface Owner {
@@ -165,10 +174,8 @@ final class FollowedGroup {
             filterPosted = true;
             loop.execute(() -> {
                 filterPosted = false;
-                var wanted = new TreeSet<>(shares.keySet());
-                awaited.forEach(share -> wanted.add(share.tap().share()));
-                if (!wanted.isEmpty()) {
-                    cursor.askFor(wanted);
+                if (isInUse()) {
+                    cursor.askFor(Stream.concat(shares.keySet().stream(), awaited.stream().map(share -> share.tap().share())));
                 }
             });
         }
@@ -423,10 +430,9 @@ final class FollowedGroup {
         owner.onNoRoom();
     }
 
-    /** Returns about how much of the heap the copies take that have come in part, with the entries that wait for them. */
+    /** Returns about how much of the heap the copies take that have come in part. */
     long arrivingBytes() {
-        return copier.heldBytes()
-                + shares.values().stream().mapToLong(HeldShare::earlyBytes).sum();
+        return copier.heldBytes();
     }
 
     private long closedTimeOf(HeldShare share) {
@@ -460,14 +466,8 @@ final class FollowedGroup {
         }
     }
 
-    /**
-     * Does the periodic work.
-     *
-     * @param limitBytes the size at which a tail is cut however young it is
-     * @param isShortOfMemory whether copies that nobody uses, and deletes, are dropped at once
-     * @param hasTooManyIdle whether those copies are dropped at once in any case
-     */
-    void tick(int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle) {
+    /** Does the periodic work. */
+    void tick(Sweep sweep) {
         ticks++;
         policy.tick(closed.lowest());
         if (!isInUse()) {
@@ -480,9 +480,9 @@ final class FollowedGroup {
         progress.setFeedStalled(cursor.isStalled());
         copier.tick();
         List<HeldShare> due = shares.values().stream()
-                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > limitBytes)
+                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > sweep.limitBytes())
                 .toList();
-        due.forEach(share -> sweep(share, limitBytes, isShortOfMemory, hasTooManyIdle));
+        due.forEach(share -> sweep(share, sweep));
         stopIfUnused();
     }
 
@@ -504,9 +504,10 @@ final class FollowedGroup {
                 : usualMicros;
     }
 
-    private void sweep(HeldShare share, int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle) {
+    private void sweep(HeldShare share, Sweep sweep) {
+        int limitBytes = sweep.limitBytes();
         long keepIdleMicros =
-                isShortOfMemory || hasTooManyIdle || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
+                sweep.isShortOfMemory() || sweep.hasTooManyIdle() || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
         // For as long as the tail reaches back, a session that returns still gets each commit by itself.
@@ -514,17 +515,30 @@ final class FollowedGroup {
         if ((idleMicros > keepIdleMicros || isTooDear || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
-        if (share.isLive() && share.isTailOnly()) {
-            share.drop(share.tail().through(policy.foldThrough(share.tail(), limitBytes)));
-        } else if (share.isLive()) {
-            long deletesThrough = closed.lowest() - (isShortOfMemory ? 0 : deleteRetentionMicros(share));
+        if (share.isLive()) {
             folder.finishIfOvertaken(share, limitBytes);
-            folder.fold(share, policy.foldThrough(share.tail(), limitBytes), deletesThrough);
+            shortenTail(share, sweep);
         } else if (share.tap().lacksRoom()) {
             load(share.tap());
         } else if (isOverfull(share, limitBytes)) {
             // The copy is so late that a newer one is cheaper than the entries that it would need.
             load(share.tap());
+        }
+    }
+
+    /** Each share has its own tick for folding ahead. It needs a fold between those only if its tail is cut short. */
+    private void shortenTail(HeldShare share, Sweep sweep) {
+        long dropThrough = policy.dropThrough(share.tail(), sweep.limitBytes());
+        share.dropThrough(dropThrough);
+        int periodTicks = Math.max(1, policy.ticksFoldedAhead() / SWEEP_TICKS) * SWEEP_TICKS;
+        boolean isDue = (ticks + share.tap().share()) % periodTicks == 0
+                || sweep.isShortOfMemory()
+                || !share.unfoldedThrough(dropThrough).isEmpty();
+        if (isDue && !share.isTailOnly()) {
+            long aheadThrough = Math.min(policy.foldAheadThrough(), sweep.closedInAllGroups());
+            long deletesThrough = closed.lowest() - (sweep.isShortOfMemory() ? 0 : deleteRetentionMicros(share));
+            // A view that the tail reaches must not lie below the horizon.
+            folder.fold(share, Math.max(dropThrough, aheadThrough), dropThrough, Math.min(dropThrough, deletesThrough));
         }
     }
 

@@ -58,6 +58,7 @@ final class HeldShare {
     private NavigableMap<Key, Long> indexFromKey = Collections.emptyNavigableMap();
 
     private long baseTime;
+    private long tailAfter;
     private @Nullable Base base;
     private boolean hasAppended;
     private boolean resuming;
@@ -68,7 +69,7 @@ final class HeldShare {
 
     int idleSweeps;
 
-    /** How many bytes of entries have been folded into it since a session last held it. */
+    /** How many bytes of entries have left its tail since a session last held it. */
     private long foldedIdleBytes;
 
     /** The objects at one moment, with what they then took of the heap, and had let go of. */
@@ -219,6 +220,7 @@ final class HeldShare {
         indexFromKey = indexes;
         copyIndex = indexes.lastEntry().getValue();
         baseTime = lastWrite;
+        tailAfter = lastWrite;
         early.forEach(this::add);
         early.clear();
         earlyBytes = 0;
@@ -243,7 +245,7 @@ final class HeldShare {
             var version = new Turnover.Version(turnover, turnover.mark(), frozen.heldBytes() + tail.heldBytes());
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
             ShareCopy copy = frozen.copy();
-            tap.publish(new ShareWindow(copy, baseTime, copy.horizon(), entries, lastTime, version, isTailOnly));
+            tap.publish(new ShareWindow(copy, baseTime, copy.horizon(), entries, tailAfter, lastTime, version, isTailOnly));
         }
     }
 
@@ -252,20 +254,27 @@ final class HeldShare {
         return Objects.requireNonNull(objects);
     }
 
-    /** Takes the first entries off the tail of a share whose objects are not kept. */
-    void drop(Entries entries) {
-        folded(entries, Objects.requireNonNull(base));
-    }
-
-    /** Takes the first entries off the tail, now that they are in this base. */
+    /** Takes a base that has these entries too. Lanes see it with the next {@link #dropThrough}. */
     void folded(Entries entries, Base next) {
         base = next;
+        baseTime = entries.isEmpty() ? baseTime : entries.lastTime();
+    }
+
+    /** Takes the entries up to a time off the tail, as far as the base has them, or is not kept. */
+    void dropThrough(long time) {
+        Entries entries = tail.entries().through(isTailOnly ? time : Math.min(time, baseTime));
         foldedIdleBytes = tap.isHeld() ? 0 : foldedIdleBytes + entries.byteCount();
         if (!entries.isEmpty()) {
-            baseTime = entries.lastTime();
+            tailAfter = entries.lastTime();
+            baseTime = Math.max(baseTime, tailAfter);
             tail.dropFirst(entries.count());
         }
-        publishWith(next);
+        publishWith(Objects.requireNonNull(base));
+    }
+
+    /** Returns the entries up to a time that the base lacks. */
+    Entries unfoldedThrough(long time) {
+        return tail.entries().through(time).after(baseTime);
     }
 
     /** Tells whether keeping it current for nobody has cost more than a new copy would. */
@@ -290,7 +299,7 @@ final class HeldShare {
         return discarded ? 0 : earlyBytes;
     }
 
-    /** Returns the size of the entries that are not in the base. */
+    /** Returns the size of the entries that it keeps one by one. */
     long entryBytes() {
         return earlyBytes + tail.byteCount();
     }

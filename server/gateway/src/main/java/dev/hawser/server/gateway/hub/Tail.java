@@ -5,7 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.Slice;
 
 /**
- * The closed entries of a share that are not yet in its base. Bytes once written are never overwritten, since lanes may
+ * The latest closed entries of a share. Bytes once written are never overwritten, since lanes may
  * be reading them: when the arrays are full or mostly dead, the live part moves to new ones.
  */
 final class Tail {

@@ -26,13 +26,13 @@ final class TailFolder {
         this.copies = copies;
     }
 
-    /** Folds the share's entries up to one time, and forgets its deletes up to another. */
-    void fold(HeldShare share, long through, long forgetThrough) {
-        Entries entries = share.tail().through(through);
+    /** Folds the share's entries up to one time. It then takes those up to a second off the tail, and forgets its deletes up to a third. */
+    void fold(HeldShare share, long through, long dropThrough, long forgetThrough) {
+        Entries entries = share.unfoldedThrough(through);
         if (folds.containsKey(share) || (entries.isEmpty() && !share.remembersDeletes())) {
             return;
         }
-        var fold = new Fold(share, entries, forgetThrough);
+        var fold = new Fold(share, entries, dropThrough, forgetThrough);
         folds.put(share, fold);
         copies.execute(() -> {
             HeldShare.Base base = fold.runOnce(onCopies);
@@ -54,6 +54,7 @@ final class TailFolder {
     private void end(Fold fold, HeldShare.@Nullable Base base) {
         if (folds.remove(fold.share, fold) && base != null && !fold.share.isDiscarded()) {
             fold.share.folded(fold.entries, base);
+            fold.share.dropThrough(fold.dropThrough);
         }
     }
 
@@ -62,11 +63,13 @@ final class TailFolder {
         private final HeldShare share;
         private final ShareObjects objects;
         private final Entries entries;
+        private final long dropThrough;
         private final long forgetThrough;
         private final long tailBytesAtStart;
         private HeldShare.@Nullable Base result;
 
-        Fold(HeldShare share, Entries entries, long forgetThrough) {
+        Fold(HeldShare share, Entries entries, long dropThrough, long forgetThrough) {
+            this.dropThrough = dropThrough;
             this.share = share;
             this.objects = share.objects();
             this.entries = entries;

@@ -4,7 +4,7 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.server.gateway.GatewaySettings;
 import java.util.Arrays;
 
-/** Decides how much of the tails of one group's shares is old enough to fold. */
+/** Decides how much of the tails of one group's shares is old enough to fold, and to drop. */
 final class TailPolicy {
     /** No tail is longer, whatever the budget. It leaves room for the largest commits. */
     static final int HARD_LIMIT_BYTES = 3 * Attempt.MAX_BYTES;
@@ -68,11 +68,24 @@ final class TailPolicy {
         }
     }
 
-    /** Returns the time up to which the tail should be folded. */
-    long foldThrough(Entries tail, int limitBytes) {
+    /** Returns the time up to which the tail should be dropped. */
+    long dropThrough(Entries tail, int limitBytes) {
         long forAge = closedAgo(tailTicks);
         long forSize = Math.min(tail.timeToKeep(tailBytes), closedAgo(youngTicks));
         return Math.max(Math.max(forAge, forSize), tail.timeToKeep(limitBytes));
+    }
+
+    /**
+     * Returns the time up to which a fold should go while it is at it. The entries stay in the tail, and need no fold when they
+     * leave it. A batch of seven seconds takes a quarter less time for each change than one of a second.
+     */
+    long foldAheadThrough() {
+        return closedAgo(youngTicks);
+    }
+
+    /** Returns for how many ticks such a fold lasts. */
+    int ticksFoldedAhead() {
+        return tailTicks - youngTicks;
     }
 
     private long closedAgo(int ticks) {
