@@ -85,10 +85,13 @@ final class Frame {
                 frame.addBase(NetChangePiece.resumed(point, window.base(), window.fromBaseThrough(view)), window);
             } else if (needsAll) {
                 counts.freshCopies++;
-                frame.addBase(NetChangePiece.freshCopy(source.share(), window.base(), window.fromBaseThrough(view)), window);
+                frame.addBase(
+                        NetChangePiece.freshCopy(source.share(), window.base(), window.fromBaseThrough(view)), window);
             } else if (oldView < window.tailAfter()) {
                 counts.netChanges++;
-                frame.addBase(NetChangePiece.since(oldView, source.share(), window.base(), window.fromBaseThrough(view)), window);
+                frame.addBase(
+                        NetChangePiece.since(oldView, source.share(), window.base(), window.fromBaseThrough(view)),
+                        window);
             } else {
                 frame.addTail(source.share(), window.tail().through(view).after(oldView), window, counts);
             }

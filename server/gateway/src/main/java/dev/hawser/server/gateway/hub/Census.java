@@ -12,10 +12,16 @@ import java.util.Collection;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Census(
-        long baseBytes, long applicationsBytes, long idleBytes, long arrivingBytes, long[] tailSizes, long closedInAllGroups) {
+        long baseBytes,
+        long applicationsBytes,
+        long idleBytes,
+        long arrivingBytes,
+        long[] tailSizes,
+        long closedInAllGroups) {
 
     static Census of(Collection<FollowedGroup> groups) {
-        long[] tailSizes = new long[groups.stream().mapToInt(group -> group.shares().size()).sum()];
+        long[] tailSizes = new long
+                [groups.stream().mapToInt(group -> group.shares().size()).sum()];
         int count = 0;
         long bases = 0;
         long applications = 0;
@@ -24,7 +30,8 @@ record Census(
         long closed = Long.MAX_VALUE;
         for (FollowedGroup group : groups) {
             arriving += group.arrivingBytes();
-            closed = group.isInUse() ? Math.min(closed, group.progress().closed().lowest()) : closed;
+            closed =
+                    group.isInUse() ? Math.min(closed, group.progress().closed().lowest()) : closed;
             for (HeldShare share : group.shares()) {
                 long bytes = share.baseBytes();
                 bases += bytes;

@@ -5,8 +5,8 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.Follow;
 import dev.hawser.server.peers.ToHub.Feed;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The hub's place in one group's feed: it keeps the feed coming, and has what was lost sent again.
@@ -47,7 +47,8 @@ final class FeedCursor {
 
     /** Asks for the entries of exactly these shares from now on. */
     void askFor(Stream<Integer> shares) {
-        List<Integer> listed = shares.distinct().limit(MAX_LISTED_SHARES + 1).sorted().toList();
+        List<Integer> listed =
+                shares.distinct().limit(MAX_LISTED_SHARES + 1).sorted().toList();
         filter = new FeedFilter(nextFilter(), listed.size() > MAX_LISTED_SHARES ? List.of() : listed);
         follow(!started);
     }

@@ -175,7 +175,9 @@ final class FollowedGroup {
             loop.execute(() -> {
                 filterPosted = false;
                 if (isInUse()) {
-                    cursor.askFor(Stream.concat(shares.keySet().stream(), awaited.stream().map(share -> share.tap().share())));
+                    cursor.askFor(Stream.concat(
+                            shares.keySet().stream(),
+                            awaited.stream().map(share -> share.tap().share())));
                 }
             });
         }
@@ -480,7 +482,8 @@ final class FollowedGroup {
         progress.setFeedStalled(cursor.isStalled());
         copier.tick();
         List<HeldShare> due = shares.values().stream()
-                .filter(share -> (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > sweep.limitBytes())
+                .filter(share ->
+                        (ticks + share.tap().share()) % SWEEP_TICKS == 0 || share.entryBytes() > sweep.limitBytes())
                 .toList();
         due.forEach(share -> sweep(share, sweep));
         stopIfUnused();
@@ -507,7 +510,9 @@ final class FollowedGroup {
     private void sweep(HeldShare share, Sweep sweep) {
         int limitBytes = sweep.limitBytes();
         long keepIdleMicros =
-                sweep.isShortOfMemory() || sweep.hasTooManyIdle() || share.tap().lacksRoom() ? 0 : settings.idleShareMicros();
+                sweep.isShortOfMemory() || sweep.hasTooManyIdle() || share.tap().lacksRoom()
+                        ? 0
+                        : settings.idleShareMicros();
         share.idleSweeps = share.tap().isHeld() ? 0 : share.idleSweeps + 1;
         long idleMicros = silence.microsOf(SWEEP_TICKS) * share.idleSweeps;
         // For as long as the tail reaches back, a session that returns still gets each commit by itself.
