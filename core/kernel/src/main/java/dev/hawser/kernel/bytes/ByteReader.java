@@ -186,21 +186,23 @@ public final class ByteReader {
         }
     }
 
-    /** Times and births take eight bytes, so those are taken in one load. */
+    /** Times and births take up to eight bytes, and an owner nine, so those are taken in one load. It may reach beyond the end. */
     private long readUnsigned() {
-        if (end - position < Long.BYTES) {
+        if (array.length - position <= Long.BYTES) {
             return readUnsignedByBytes();
         }
         long word = Long.reverseBytes((long) ByteWriter.LONGS.get(array, position));
         long lasts = ~word & 0x8080_8080_8080_8080L;
-        if (lasts == 0) {
+        long ninth = lasts == 0 ? array[position + Long.BYTES] : 0;
+        int length = Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
+        if (ninth < 0 || length > end - position) {
             return readUnsignedByBytes();
         }
-        position += Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
+        position += length;
         word &= lasts ^ (lasts - 1);
         word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
         word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
-        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4 | ninth << 56;
     }
 
     private long readUnsignedByBytes() {

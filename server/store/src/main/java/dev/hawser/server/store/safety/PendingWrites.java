@@ -29,6 +29,22 @@ final class PendingWrites {
 
     final HashedQueue rows = new HashedQueue();
 
+    private final RecentWrites recent;
+
+    /** Each row has been noted in the recent writes with a later time than this. */
+    private long rowsAfter;
+
+    /** Whoever adds a row must note it in the recent writes, before the next search. */
+    PendingWrites(RecentWrites recent) {
+        this.recent = recent;
+    }
+
+    /** Drops the rows below one, and takes a time that all the others have been noted after. */
+    void dropBelow(long row, long othersAfter) {
+        rows.dropBelow(row);
+        rowsAfter = othersAfter;
+    }
+
     /** Adds a write of a plain attempt, and returns its row. */
     long add(int share, PlainAttempts attempts, int attempt, int write, long time) {
         byte[] array = attempts.array(attempt);
@@ -81,6 +97,10 @@ final class PendingWrites {
 
     private long find(int share, int keyHash, byte[] key, int from, int to, long below) {
         int hash = RecentWrites.hashOf(share, keyHash);
+        // Nearly every key ends here, and is spared the waits for other keys' rows.
+        if (recent.timeOf(hash) <= rowsAfter) {
+            return NONE;
+        }
         int steps = 0;
         for (long row = rows.newest(hash); row != NONE; row = rows.before(row)) {
             if (++steps > HashedQueue.MAX_STEPS) {

@@ -85,7 +85,7 @@ final class UnappliedWrites {
         }
     }
 
-    final PendingWrites pending = new PendingWrites();
+    final PendingWrites pending;
     private final GroupState applied;
     private final RecentWrites recent;
     private final BiConsumer<Integer, Key> onChange;
@@ -100,14 +100,17 @@ final class UnappliedWrites {
     private final NavigableSet<Long> rowsWithLargeObjects = new TreeSet<>();
     private Layer newest = new Layer(0);
     private IntMap<Sorted> sorted = new IntMap<>();
-    private long firstUnappliedRow = pending.rows.end();
-    private long firstUnsortedRow = firstUnappliedRow;
+    private long firstUnappliedRow;
+    private long firstUnsortedRow;
 
     /** It tells the listener the share and the key of each write that is not plain. */
     UnappliedWrites(GroupState applied, RecentWrites recent, BiConsumer<Integer, Key> onChange) {
         this.onChange = onChange;
         this.applied = applied;
         this.recent = recent;
+        pending = new PendingWrites(recent);
+        firstUnappliedRow = pending.rows.end();
+        firstUnsortedRow = firstUnappliedRow;
     }
 
     /** Takes the group's last time before the batch. */
@@ -140,7 +143,8 @@ final class UnappliedWrites {
     private void forgetWhatSharesHave() {
         while (!lagging.isEmpty() && lagging.element().index <= applied.objects.index()) {
             Layer oldest = lagging.remove();
-            pending.rows.dropBelow(oldest.endRow);
+            Layer next = lagging.isEmpty() ? unapplied.peek() : lagging.peek();
+            pending.dropBelow(oldest.endRow, (next == null ? oldest : next).after);
             withLargeWrites.remove(oldest);
         }
     }
