@@ -73,6 +73,8 @@ In two single runs on 46 machines, whose hosts differed, a driver's threads took
 
 `bench api` on 1,000 and 100,000 objects, side by side, showed no call that was slower beyond its noise. It has one connection, and covers opens, gets, scans and live queries. Listing all keys of a map is three times as quick.
 
+`storm --computed --writers 100` tests the new way of dropping superseded changes. In alternating runs the loops took 32.4 and 24.5 µs a commit before, and 31.1 and 31.9 after. So they may have become a little dearer there, which that noise cannot settle.
+
 ## What failed
 
 | Tried | Result |
