@@ -2,6 +2,8 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.replication.ReplicationSettings;
+import java.util.stream.IntStream;
 import dev.hawser.AbortReason;
 import dev.hawser.Lease;
 import dev.hawser.LeaseLostException;
@@ -519,6 +521,33 @@ class LeaseTest {
 
         Controller watcher = planners.get(0);
         assertThat(watcher.cranes.keys(watcher.client.hawser().snapshot())).isEmpty();
+    }
+
+    @Test
+    void theEndOfManyLeasesDoesNotDelayThatOfOneInAnotherShare() {
+        var story = new Scenario(Shape.plain(1, 1, 1).with(ReplicationSettings.defaults()));
+        var service = new Controller(story, Duration.ofSeconds(3), story.connect("share0", "share1"));
+        for (int hundred = 0; hundred < 80; hundred++) {
+            List<Lease<String>> leases = IntStream.range(100 * hundred, 100 * hundred + 100)
+                    .mapToObj(job -> service.client.hawser().lease(service.cranes, "job" + job, Duration.ofSeconds(3)))
+                    .toList();
+            service.run(tx -> leases.forEach(lease -> lease.tryAcquire(tx, "service")));
+        }
+        SharedMap<String, String> trucks = service.client.share("share1").map("trucks", String.class);
+        Lease<String> lone = service.client.hawser().lease(trucks, "T1", Duration.ofSeconds(3));
+        assertThat(service.commit(tx -> lone.tryAcquire(tx, "service"))).isTrue();
+        var watcher = new Controller(story, Duration.ofSeconds(3), story.connect("share0", "share1"));
+        SharedMap<String, String> watched = watcher.client.share("share1").map("trucks", String.class);
+        story.passMillis(6_000);
+        assertThat(watcher.commit(tx -> watched.containsKey(tx, "T1"))).isTrue();
+
+        service.client.process().kill();
+        story.passMillis(3_800);
+
+        assertThat(watcher.commit(tx -> watched.containsKey(tx, "T1"))).isFalse();
+        assertThat(watcher.commit(tx -> watcher.cranes.size(tx) > 0)).isTrue();
+        story.passMillis(5_000);
+        assertThat(watcher.commit(tx -> watcher.cranes.size(tx) > 0)).isFalse();
     }
 
     private static void keepBooking(Controller planner, String share, String key) {

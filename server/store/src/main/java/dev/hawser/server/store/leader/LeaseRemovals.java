@@ -1,5 +1,10 @@
 package dev.hawser.server.store.leader;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Change;
@@ -36,10 +41,11 @@ final class LeaseRemovals {
     private final Turns turns;
     private final AttemptScheduler scheduler;
     private final Mailbox lane;
+    private final NavigableMap<Integer, Deque<Removal>> dueByShare = new TreeMap<>();
     private long ticks;
     private long origin;
     private long lastBirth;
-    private int begun;
+    private int lastShare;
 
     LeaseRemovals(GroupContext context, GroupState state, Turns turns, AttemptScheduler scheduler) {
         this.context = context;
@@ -49,9 +55,18 @@ final class LeaseRemovals {
         lane = new Mailbox(context.courier().self(), Mailbox.Kind.LANE, NO_LANE);
     }
 
+    /** Ends a tick, and begins some of the removals that were pursued in it. The shares take turns, so that many in one delay no other's. */
     void tick() {
+        for (int begun = 0; begun < MOST_PER_TICK && !dueByShare.isEmpty(); begun++) {
+            var next = Objects.requireNonNullElse(dueByShare.higherEntry(lastShare), dueByShare.firstEntry());
+            lastShare = next.getKey();
+            next.getValue().remove().begin();
+            if (next.getValue().isEmpty()) {
+                dueByShare.remove(lastShare);
+            }
+        }
+        dueByShare.clear();
         ticks++;
-        begun = 0;
     }
 
     Removal of(int share, LeaseNote note) {
@@ -78,7 +93,12 @@ final class LeaseRemovals {
                     submit(awaitingTurn);
                     leaveTurn();
                 }
-            } else if (ticks >= repeatAtTick && begun++ < MOST_PER_TICK) {
+            } else if (ticks >= repeatAtTick) {
+                dueByShare.computeIfAbsent(share, unused -> new ArrayDeque<>()).add(this);
+            }
+        }
+
+        private void begin() {
                 if (repeatAtTick == 0) {
                     submit(newAttempt());
                 } else {
@@ -89,7 +109,6 @@ final class LeaseRemovals {
                             new ToGroup.ValidateOrQueue(awaitingTurn, 0, turnMicros, turnMicros, Long.MAX_VALUE)
                                     .turn());
                 }
-            }
         }
 
         void stop() {

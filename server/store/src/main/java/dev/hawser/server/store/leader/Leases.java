@@ -112,7 +112,6 @@ final class Leases {
         toRead.forEach(this::read);
         toRead.clear();
         polls.tick();
-        removals.tick();
         List<Held> toPoll = new ArrayList<>();
         byShare.values()
                 .forEach(leases -> leases.forEach((note, held) -> {
@@ -121,6 +120,7 @@ final class Leases {
                         toPoll.add(held);
                     }
                 }));
+        removals.tick();
         if (!toPoll.isEmpty() && !polls.isUnderWay()) {
             poll(toPoll);
         }
