@@ -197,6 +197,7 @@ The network, HTTP, security, placement, recovery and the JVM.
 | [seeing-a-slow-server](decisions/host/seeing-a-slow-server.md) | How do probes, `status` and alerts notice a server that answers but does not keep up? | current |
 | [slow-leaders](decisions/host/slow-leaders.md) | What is done about a server that is up, but slow? | current |
 | [best-leader](decisions/host/best-leader.md) | Which store should lead? | current |
+| [shadow-leaders](decisions/host/shadow-leaders.md) | How does a follower keep a leader's code compiled? | current |
 | [stalling-leaders](decisions/host/stalling-leaders.md) | How is a starved leader told from a busy one? | current |
 | [new-leaders](decisions/host/new-leaders.md) | Why does a change of leader cost seconds, and when is it worth that? | current |
 | [handing-over](decisions/host/handing-over.md) | Why did a planned restart stall commits for as long as a crash? | current |

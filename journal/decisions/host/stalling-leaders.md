@@ -28,6 +28,8 @@ That cumulative sum is the quickest test for a given rate of false alarms. These
 | 25% | 2 to 12 minutes |
 | 20%; 15%; 10% | not in four hours |
 
+On real processes, in one run of `peak --scale 0.02 --fault stutter-leader`, all calls were normal 2 s after the strike.
+
 On the eight minutes that we have of six real hosts, three would never have lost the lead, though they withheld up to 35% in a second. The others would have, in spells of 35 to 48%, in which the header cannot keep up.
 
 | Option | Why not |

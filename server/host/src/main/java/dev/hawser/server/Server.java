@@ -98,6 +98,9 @@ public final class Server {
     /** A large history takes longer to fetch, and a server is of use without it. The status tells of the rest. */
     private static final int HISTORY_PATIENCE_TICKS = 150;
 
+    /** A store that stands still for so much of the time may be at its quota of processor time, which a shadow would use up. */
+    private static final int SHADOW_STALLED_PERCENT = 25;
+
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
     private final World world;
@@ -478,7 +481,8 @@ public final class Server {
     }
 
     private boolean hasRoomForShadow() {
-        return isReady() && paths.liveness().isRoomy(control.self());
+        return isReady() && paths.liveness().isRoomy(control.self())
+ && paths.liveness().stalledPercent(control.self()) < SHADOW_STALLED_PERCENT;
     }
 
     private void onDirectoryLost(int gateway) {
