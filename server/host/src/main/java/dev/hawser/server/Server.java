@@ -481,8 +481,9 @@ public final class Server {
     }
 
     private boolean hasRoomForShadow() {
-        return isReady() && paths.liveness().isRoomy(control.self())
- && paths.liveness().stalledPercent(control.self()) < SHADOW_STALLED_PERCENT;
+        return isReady()
+                && paths.liveness().isRoomy(control.self())
+                && paths.liveness().stalledPercent(control.self()) < SHADOW_STALLED_PERCENT;
     }
 
     private void onDirectoryLost(int gateway) {

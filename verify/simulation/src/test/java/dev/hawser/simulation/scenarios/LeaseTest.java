@@ -2,8 +2,6 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.hawser.replication.ReplicationSettings;
-import java.util.stream.IntStream;
 import dev.hawser.AbortReason;
 import dev.hawser.Lease;
 import dev.hawser.LeaseLostException;
@@ -13,6 +11,7 @@ import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.peers.ToGroup;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

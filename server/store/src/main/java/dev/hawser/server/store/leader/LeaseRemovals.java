@@ -1,10 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.objects.Change;
@@ -17,7 +12,12 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.safety.GroupState;
 import dev.hawser.server.store.turns.Turns;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,16 +99,15 @@ final class LeaseRemovals {
         }
 
         private void begin() {
-                if (repeatAtTick == 0) {
-                    submit(newAttempt());
-                } else {
-                    awaitingTurn = newAttempt();
-                    long turnMicros = context.paths().silence().microsOf(TURN_TICKS);
-                    turns.queue(
-                            lane,
-                            new ToGroup.ValidateOrQueue(awaitingTurn, 0, turnMicros, turnMicros, Long.MAX_VALUE)
-                                    .turn());
-                }
+            if (repeatAtTick == 0) {
+                submit(newAttempt());
+            } else {
+                awaitingTurn = newAttempt();
+                long turnMicros = context.paths().silence().microsOf(TURN_TICKS);
+                turns.queue(
+                        lane,
+                        new ToGroup.ValidateOrQueue(awaitingTurn, 0, turnMicros, turnMicros, Long.MAX_VALUE).turn());
+            }
         }
 
         void stop() {
