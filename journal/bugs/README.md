@@ -623,6 +623,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
 | [`locate` of an existing share failed while the directory was down](locate-needs-the-directory.md) | a tester | broken promise | fixed |
 | [A few thousand blind puts missed their deadline](many-blind-puts-miss-their-deadline.md) | a tester | broken promise | fixed |
+| [The end of many leases delayed that of one in another share](many-leases-delay-anothers-end.md) | none | broken promise | fixed |
 | [Metrics and tracing wrap what an asynchronous body threw](metrics-and-tracing-wrap-what-a-body-threw.md) | none | broken promise | fixed |
 | [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | fixed |
 | [No backup can be taken while one store is down](no-backup-while-one-server-is-down.md) | none | broken promise | fixed |
