@@ -24,10 +24,10 @@ class RandomFramesTest {
     private static final int SEEDS = 8;
     private static final Map<Long, Long> NET_CHANGES_BY_SEED = new ConcurrentHashMap<>();
 
-    private final Scene scene = new Scene(GatewaySettings.DEFAULT
+    private Scene scene = new Scene(GatewaySettings.DEFAULT
             .withTail(Micros.ofMillis(200), 500)
             .withRetentions(Micros.ofSeconds(1), Micros.ofSeconds(1)));
-    private final List<ShareEntry> shares = List.of(scene.yard, scene.berth, scene.gate);
+    private List<ShareEntry> shares = List.of(scene.yard, scene.berth, scene.gate);
     private final List<Commit> commits = new ArrayList<>();
     private final List<ScriptedProcess> processes = new ArrayList<>();
     private SplittableRandom random = new SplittableRandom();
@@ -57,6 +57,32 @@ class RandomFramesTest {
         NET_CHANGES_BY_SEED.put(seed, scene.report().totals().netChanges());
 
         provokeNetChanges();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void soItIsWhereBasesAreFoldedLateAndAheadOfTheirTails(long seed) {
+        scene = new Scene(GatewaySettings.DEFAULT
+                .withTail(Micros.ofSeconds(6), 5_000)
+                .withRetentions(Micros.ofSeconds(seed * seed), Micros.ofSeconds(1)));
+        shares = List.of(scene.yard, scene.berth, scene.gate);
+        random = new SplittableRandom(seed);
+        for (int i = 0; i < 3; i++) {
+            processes.add(checked(scene.process()));
+        }
+        scene.network = this::lossy;
+        for (int step = 0; step < 2_000; step++) {
+            commitSomething();
+            disturbSomething();
+            if (random.nextInt(40) == 0) {
+                scene.copies.hold();
+            } else if (random.nextInt(10) == 0) {
+                scene.copies.release();
+            }
+            scene.runMillis(random.nextInt(200));
+        }
+
+        assertThat(framesChecked).isGreaterThan(300);
     }
 
     /** How many net changes one seed's faults bring about is luck: from 0 to 20, and 8 on average. */
