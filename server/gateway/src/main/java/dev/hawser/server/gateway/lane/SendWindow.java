@@ -131,7 +131,8 @@ final class SendWindow {
         // A receipt that comes with a probe may be late. So it proves a queue only by the oldest packet that it lacks.
         Packet oldest = packets.peek();
         long queueingMicros = oldest == null ? 0 : Math.max(0, nowMicros - oldest.sentMicros - receiptMicros());
-        if (oldest != null && queueingMicros > allowedMicros) {
+        // The rate since a packet that went into the emptied link would count the time for which that stood idle.
+        if (oldest != null && queueingMicros > allowedMicros && oldest.end > sentBeforeStep) {
             limitBytes = Math.max(LEAST_BYTES, Math.min(limitBytes, limitAtRateSince(oldest, nowMicros)));
         } else if (arrived != null && wasHalfUsed) {
             // On a long way the rate alone would hardly raise the window, as the allowed queue is small beside the
