@@ -1,6 +1,6 @@
 # Measuring a slow link's round trip shrank its window
 
-Reports: none. Harm: slow. State: fixed.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** CI, when other changes shifted the simulation's timing by a few milliseconds.
 
