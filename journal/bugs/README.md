@@ -519,6 +519,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A lookup within each group's limit is refused](a-lookup-within-each-groups-limit-is-refused.md) | none | broken promise | open |
 | [A recovery with a loss ends the continuous backup](a-lossy-recovery-ends-the-continuous-backup.md) | none | broken promise | fixed |
 | [A process whose open shares are all lost cannot use healthy ones that are not open](a-lost-group-stops-work-on-unopened-shares.md) | none | broken promise | fixed |
+| [Measuring a slow link's round trip shrank its window](a-measurement-shrinks-a-slow-links-window.md) | none | broken promise | fixed |
 | [A merge stops a continuous backup for five seconds](a-merge-stops-the-continuous-backup-for-five-seconds.md) | none | broken promise | fixed |
 | [A move fails the writers of a busy share](a-move-fails-the-writers-of-a-busy-share.md) | K15 | broken promise | fixed |
 | [A move that cannot fit makes the whole cluster refuse writes](a-move-makes-the-cluster-refuse-writes.md) | none | broken promise | fixed |
