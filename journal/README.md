@@ -48,6 +48,7 @@ The Java client, and the rules that TypeScript shares.
 | [blind-writes](decisions/client/blind-writes.md) | Who checks a write that has read nothing? | current |
 | [two-rules-for-unknown-fields](decisions/client/two-rules-for-unknown-fields.md) | Why is the delete refused, and how does a leader guard fields that it has no types for? | current |
 | [shortcut](decisions/client/shortcut.md) | How can a turn skip its gateway, and the process still have one view? | current |
+| [entries-by-shortcut](decisions/client/entries-by-shortcut.md) | Which way do the other keys of a hot share take, and when does a loser need no ticket? | current |
 | [everyday](decisions/client/everyday.md) | What do other products' users trip over? | current |
 | [beside-applications](decisions/client/beside-applications.md) | How does the client live with an application's Netty, Micrometer and Spring? | current |
 | [timing-each-call](decisions/client/timing-each-call.md) | Does any call grow faster than its job? | current |
@@ -127,6 +128,8 @@ Deciding, commits across groups, turns and the history.
 | [one-log-outcomes](decisions/store/one-log-outcomes.md) | When may an outcome be forgotten? | current |
 | [one-log-computed-updates](decisions/store/one-log-computed-updates.md) | What may a leader compute? | current |
 | [one-log-turns](decisions/store/one-log-turns.md) | What do turns cost on one log? | current |
+| [three-hops](decisions/store/three-hops.md) | How can a hot key change hands in three hops, and no body see what is not durable? | current |
+| [late-holders](decisions/store/late-holders.md) | When is a holder raced, and how does a new leader set its leases? | current |
 | [adopting-ids](decisions/store/adopting-ids.md) | What if two processes run different work under one id? | current |
 | [range-reads](decisions/store/range-reads.md) | How is a range validated without looking at what is in it? | current |
 | [closed-times](decisions/store/closed-times.md) | Who must wait for an undecided commit? | current |

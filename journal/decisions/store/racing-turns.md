@@ -1,6 +1,6 @@
 # Racing a late holder
 
-**Status: replaced.** Races were deleted: see [deleting-on-the-servers](deleting-on-the-servers.md). The code is in commit `1817023`.
+**Status: replaced.** Races were deleted: see [deleting-on-the-servers](deleting-on-the-servers.md). The code is in commit `1817023`. [late-holders](late-holders.md) has today's rule.
 
 ## The problem
 
