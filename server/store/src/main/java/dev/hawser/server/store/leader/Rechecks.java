@@ -56,7 +56,8 @@ final class Rechecks {
     void runSoon() {
         if (!isScheduled && (scheduler.hasWaiting() || turns.needsRecheck())) {
             isScheduled = true;
-            context.loop().schedule(context.settings().lingerMicros(), () -> {
+            long delayMicros = Math.min(context.settings().lingerMicros(), turns.microsUntilLeaseEnds());
+            context.loop().schedule(delayMicros, () -> {
                 isScheduled = false;
                 run();
             });

@@ -99,6 +99,10 @@ final class Leases {
         return running.isEmpty() || running.first().leaseEndsAtMicros > nowMicros ? null : running.first();
     }
 
+    long firstEndMicros() {
+        return running.first().leaseEndsAtMicros;
+    }
+
     boolean isEmpty() {
         return running.isEmpty();
     }
