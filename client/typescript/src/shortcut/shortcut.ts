@@ -232,7 +232,9 @@ export class Shortcut {
       case 'turnIsNext':
         // There is just time for both to arrive. The view keeps the grant's frame short.
         this.#fetchOtherShares();
-        this.#tellView();
+        // Even an old view shows that the process has not stalled.
+        this.#knownView = Math.max(this.#knownView, around.intake.received);
+        this.send({ kind: 'have', view: around.intake.received });
         return around.onAnswer(message);
       case 'turnGrantedAt':
         this.#awaitingGrant.delete(message.id);

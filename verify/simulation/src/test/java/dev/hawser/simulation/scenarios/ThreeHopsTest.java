@@ -115,7 +115,7 @@ class ThreeHopsTest {
 
         story.passMillis(5_000);
 
-        assertThat(5_000 / HOP_MILLIS / crowd.commits()).isLessThan(1.2 * calm);
+        assertThat(5_000 / HOP_MILLIS / crowd.commits()).isLessThan(1.12 * calm);
         assertThat(crowd.fewestCommits()).isGreaterThan(crowd.mostCommits() * 3 / 4);
     }
 

@@ -46,6 +46,9 @@ public interface Caller {
     /** Passes on that the session's turn is next in line, if the process has a use for that. */
     void onTurnIsNext();
 
+    /** Returns for how long the process has sent nothing since it was told that a turn is next, or 0 if it owes no answer. */
+    long unansweredNoticeMicros();
+
     /** Tells of a turn whose frame cannot be made yet, if the process may get its view sooner from elsewhere. */
     void grantAhead(ToProcess.TurnGrantedAt grant);
 

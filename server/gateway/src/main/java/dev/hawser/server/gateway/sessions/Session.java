@@ -67,6 +67,8 @@ final class Session implements Caller, Fetches.Reader {
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long announcedSilenceMicros;
     private long promptAgainAtMicros = Long.MIN_VALUE;
+    private long noticeAtMicros;
+    private boolean owesAnswer;
     private boolean lacksShares;
     private List<String> outOfTouchTold = List.of();
     private boolean renewing;
@@ -122,6 +124,7 @@ final class Session implements Caller, Fetches.Reader {
 
     /** Takes a message that came in so many bytes. */
     void take(ToGateway message, int bytes) {
+        owesAnswer = false;
         if (message instanceof ToGateway.Submit submit) {
             submit(submit, bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
@@ -502,9 +505,19 @@ final class Session implements Caller, Fetches.Reader {
 
     @Override
     public void onTurnIsNext() {
-        if (shortcut || outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION)) {
+        boolean isCurrent = outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION);
+        if (shortcut || isCurrent) {
             send(new ToProcess.TurnIsNext());
         }
+        if (shortcut && isCurrent && !owesAnswer) {
+            owesAnswer = true;
+            noticeAtMicros = services.routes().loop().nowMicros();
+        }
+    }
+
+    @Override
+    public long unansweredNoticeMicros() {
+        return owesAnswer ? services.routes().loop().nowMicros() - noticeAtMicros : 0;
     }
 
     @Override
