@@ -42,8 +42,6 @@ With five voters, several groups or a cluster that has not switched, no follower
 
 `delayed.sh 1.5 hawser bench storm --writers 100`, on four cores of a busy machine, one run each: 4.85 ms before and 4.25 after, which is 1.14 and 0.96 times the floor of the same run. With a frozen leader both were normal after 0.67 s, so the open shortcuts gained nothing that this small run could show.
 
-BENCH
-
 [switches-and-stamps.patch](three-hops/switches-and-stamps.patch) switches each change within a run, and [stamps.py](three-hops/stamps.py) prints the result.
 
 ## What it costs
