@@ -121,6 +121,22 @@ class OverloadTest extends ClientStory {
         assertThat(failed).hasSize(refusedBefore);
     }
 
+    @Test
+    void noFurtherBodiesRunWhileTheLoopIsFarBehindWithThoseThatHave() {
+        executor = Runnable::run;
+        start(2_000);
+        int[] runMeanwhile = {-1};
+
+        loop.execute(() -> {
+            start(500);
+            runMeanwhile[0] = bodiesRun - 2_000;
+        });
+        run(4, () -> {});
+
+        assertThat(runMeanwhile[0]).isZero();
+        assertThat(committed).isEqualTo(2_500);
+    }
+
     /** One thread runs a hundred bodies a second, so the queue is as long as the deadline. */
     @Test
     void aProcessThatIsShortOfThreadsCommitsNearlyEveryBodyThatItRuns() {

@@ -13,6 +13,9 @@ final class Entrance {
     volatile boolean hasQueue;
     volatile boolean viewStandsStill;
 
+    /** So many calls wait for a thread or for the loop that no further body should run. */
+    volatile boolean isFlooded;
+
     /** A new call with a shorter deadline is refused. */
     volatile long shortestDeadlineMicros;
 
@@ -30,6 +33,10 @@ final class Entrance {
         inProgress.add(-1);
     }
 
+    int inProgress() {
+        return inProgress.get();
+    }
+
     /** Tells whether a new call with such a deadline is refused. */
     boolean refuses(long allowedMicros) {
         return defersBodies() && allowedMicros < shortestDeadlineMicros;
@@ -40,6 +47,6 @@ final class Entrance {
      * a fresh one, or may need a share that is known to be down.
      */
     boolean defersBodies() {
-        return hasQueue && !viewStandsStill;
+        return isFlooded || (hasQueue && !viewStandsStill);
     }
 }
