@@ -35,6 +35,7 @@ The Java client, and the rules that TypeScript shares.
 | Page | The question | Status |
 |---|---|---|
 | [refusing-by-the-queue](decisions/client/refusing-by-the-queue.md) | Why did a failover fail calls that had time left, and where does an overload lose its capacity? | current |
+| [cost-of-a-call](decisions/client/cost-of-a-call.md) | What does a call cost the client's loop and the lane, and what could it? | current |
 | [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | partly replaced |
 | [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | partly replaced |
 | [useless-turns](decisions/client/useless-turns.md) | Why were four clients slower than one? | current |

@@ -36,6 +36,37 @@ A call is refused if those ahead of it would take over two thirds of the time th
 
 So a queue that is allowed to reach the deadline is much worse than one that is cut early, and no setting lets that burst through whole. Six tests that demanded a short queue or an early refusal [were changed](../../changed-tests/refusing-by-the-queue.md).
 
-A long queue must be cheap. Each sweep looked at every call, twenty times a second. Queued calls are now in a list of their own, which is swept less often the longer it is.
+A long queue must be cheap. Each sweep looked at every call, twenty times a second. Queued calls are now in a list of their own. At first that was swept after 8 µs for each call, on a guess of 80 ns a call. A call takes about 1 µs, as it is out of the cache, and sweeps still took 29% of the loops in an overload.
+The list is now swept once a second, unless a deadline in it is near or a share is out of reach. That left 14%.
 
 `RecentOutages` stays. It sheds a hot key's backlog after an outage, which no rule on the queue can tell from a slow spell.
+
+## Where an overload loses its capacity
+
+The rule alone did not end the collapse. On 32 quiet cores, `peak --scale 0.05 --warmup 15s --duration 80s --fault overload` still kept 38%. [probes.patch](refusing-by-the-queue/probes.patch) prints each second's stages, endings and threads' times. These are thousands, in both drivers together.
+
+| Second of the overload | Commits | Runs | Waiting in order or in line | Refused for a stale view | The collectors' cores |
+|---|---|---|---|---|---|
+| 0 | 35 | 47 | 0 | 0 | 1.2 |
+| 6 | 15 | 27 | 10 | 0 | 3.8 |
+| 12 | 5 | 21 | 34 | 9 | 3.7 |
+
+**1. A flood of runs filled the heap.** We had suspected the queue's own memory. A histogram of a small run showed 189,000 calls, of which the loops knew 30,000, and 89,000 runs with their snapshots.
+A loop that is short of time falls behind with its view. On a view that stands still, a new call ran its body at once and was not refused, in case it needed no fresh view. So all that was offered ran, and waited for the loop with its snapshot, which put the loop further behind.
+
+Calls on their way to the loop now count as queued once they are over 1,024, and no body runs meanwhile. A call that reads and writes also drops its snapshot after half a second in the queue or behind earlier writes.
+With `peak --scale 0.02 --rate 25` on four cores, the two together left 377 runs in memory, and the commits rose from 2,090 a second to 5,536. Each is one run. TypeScript has one thread, and so no such flood.
+
+**2. The allowed delay made conflicts.** We switched the queueing that `Limiter` allows every 4 s, within one run of `peak --scale 0.02 --rate 14` on four busy cores.
+
+| Allowed, ms | 120 | 50 | 20 | 8 |
+|---|---|---|---|---|
+| Commits a second | 14,400 | 14,000 | 15,100 | 17,500 |
+| Runs for a commit | 1.61 | 1.44 | 1.26 | 1.23 |
+| Calls that await turns | 1,840 | 1,930 | 540 | 200 |
+
+Each spell inherited the convoy of the one before, so the middle columns are on the low side. A process that has had a backlog for a second, and loses over one attempt in twelve, now lowers the allowance towards 15 ms.
+Other processes keep 120 ms, since on many machines an ordinary commit takes longer than that floor through no fault of theirs. Much the same [once lost](steady-overload.md#options), with many groups. On 32 cores it gained nothing by itself, as the flood hid it.
+
+**3. The compiler** takes up to a core in each driver for as long as a first overload lasts. That is left.
+
