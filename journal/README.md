@@ -176,7 +176,8 @@ Frames, sessions and choosing a gateway.
 | [ranges](decisions/gateway/ranges.md) | How is a range of a share opened? | current |
 | [commit-path](decisions/gateway/commit-path.md) | Should a commit go through its gateway, or straight to the leaders? | current |
 | [one-log-lane](decisions/gateway/one-log-lane.md) | What does a gateway spend on an attempt? | current |
-| [one-log-thin-gateways](decisions/gateway/one-log-thin-gateways.md) | Where does a gateway's time go? | current |
+| [copies](decisions/gateway/copies.md) | Does a gateway need whole copies, and how far is it from its roofline? | current |
+| [one-log-thin-gateways](decisions/gateway/one-log-thin-gateways.md) | Where does a gateway's time go? | partly replaced |
 | [piles-of-unknowns](decisions/gateway/piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? | current |
 | [gateway-affinity](decisions/gateway/gateway-affinity.md) | Which gateway should serve a process? | current |
 | [slow-gateways](decisions/gateway/slow-gateways.md) | When do processes leave a gateway that still answers, and how behind a balancer? | current |

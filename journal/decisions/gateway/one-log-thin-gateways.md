@@ -1,6 +1,6 @@
 # Thin gateways, and cheaper copies in the client
 
-**Status: current.**
+**Status: partly replaced.** [copies](copies.md) says how shares are folded now.
 
 ## The problem
 

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * What can be set of a gateway.
  *
  * @param beatMicros how often a process that only watches is sent a frame
- * @param tailMicros how long a share's commits are kept one by one, before they are folded into its base
+ * @param tailMicros how long a share's commits are kept one by one
  * @param tailBytes how many bytes of them are kept for each share, apart from the very latest
  * @param tailBudgetBytes how many bytes the shares that are over that size keep between them, however recent. All shares
  *     together keep at most twice that

@@ -8,7 +8,7 @@
  * several.
  *
  * <p>For each share in use, the hub keeps a <b>base</b>, which has the objects as of some time, and a <b>tail</b> of
- * the later entries. A process that is within the tail is sent entries. One that is further behind is sent the <b>net
+ * the latest entries, which reaches back to the base or further. A process that is within the tail is sent entries. One that is further behind is sent the <b>net
  * change</b> since its view, or else a fresh copy. Both are as of the frame's own time: the lane folds the tail in, a
  * slice at a time, so an open downloads about what the share holds.
  *

@@ -4,6 +4,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.runtime.Loop;
@@ -87,6 +88,9 @@ final class FollowedGroup {
     private final Owner owner;
     private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
 
+    /** The same shares, for the look-up of every entry. */
+    private final IntMap<HeldShare> sharesById = new IntMap<>();
+
     /** The shares that have entries above their closed times. */
     private final List<HeldShare> unclosed = new ArrayList<>();
 
@@ -156,8 +160,18 @@ final class FollowedGroup {
         leave(tap, new Seal(tap.share(), move, holder, 0), false);
     }
 
+    private @Nullable HeldShare put(HeldShare share) {
+        sharesById.put(share.tap().share(), share);
+        return shares.put(share.tap().share(), share);
+    }
+
+    private @Nullable HeldShare remove(ShareTap tap) {
+        sharesById.remove(tap.share());
+        return shares.remove(tap.share());
+    }
+
     private void leave(ShareTap tap, Seal seal, boolean isWhole) {
-        HeldShare share = shares.remove(tap.share());
+        HeldShare share = remove(tap);
         if (share != null && !isWhole) {
             share.discard();
         }
@@ -200,7 +214,7 @@ final class FollowedGroup {
     }
 
     private void resume(HeldShare share) {
-        shares.put(share.tap().share(), share);
+        put(share);
         share.resumeAfter(cursor.index());
         if (cursor.isStarted()) {
             copier.pull(share);
@@ -210,7 +224,7 @@ final class FollowedGroup {
     private void load(ShareTap tap) {
         tap.setLacksRoom(false);
         var share = new HeldShare(tap, cursor.index());
-        HeldShare replaced = shares.put(tap.share(), share);
+        HeldShare replaced = put(share);
         if (replaced != null) {
             replaced.discard();
             share.isAwaitedAgain = true;
@@ -290,7 +304,7 @@ final class FollowedGroup {
             long time = LogEntry.readTime(in);
             boolean isEnd = in.skipBytes() == in.position();
             invariant(time > closed.ofShare(id), "share %s is fed an entry at %s, which has closed", id, time);
-            HeldShare share = shares.get(id);
+            HeldShare share = sharesById.get(id);
             if (share != null && isEnd) {
                 markDeleted(share.tap(), time);
             } else if (share != null) {
@@ -551,7 +565,7 @@ final class FollowedGroup {
         if (!owner.forgetIfUnheld(share.tap())) {
             return false;
         }
-        shares.remove(share.tap().share());
+        remove(share.tap());
         share.discard();
         changeFilterSoon();
         return true;

@@ -6,6 +6,9 @@
  * windows first and the closed time last, and lanes read them in the opposite order. So a window always holds every
  * entry up to a closed time that was read before it.
  *
+ * <p>Loading a copy and folding entries into it are left to the loop for copies, which has the objects to itself meanwhile
+ * (journal/decisions/gateway/copies.md).
+ *
  * <h2>Bookmarks</h2>
  *
  * <ul>
