@@ -55,8 +55,6 @@ Stores cannot be added as gateways can, so **the copies stay.** Dropping only th
 
 **Our wrong guess was that a fold mostly waits for memory,** so that a large batch would cost a fraction. Even with every page in the cache, a change takes 740 ns. The earlier [rarer folds](../store/one-log/rarer-folds.patch) got their batch from a longer tail, which made downloads dearer. These shorten what a download must fold in, from 10.5 s to 6.5 on average.
 
-RESULTS
-
 **The feed finds its shares in an `IntMap`.** [`LaneCost.java`](copies/LaneCost.java) sorts feeds into 400 shares with a cold cache. An entry took 557, 582 and 647 ns before, and 502, 566 and 520 after. [Loading all shares' tails ahead](copies/prefetch-for-the-feed.patch) gave 475, 617 and 639, and was dropped.
 
 **The hub's tick visits each share twice,** where it took seven passes, and a new filter looks at no more than 1,025 shares. Neither was timed.

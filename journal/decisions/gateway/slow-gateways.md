@@ -51,6 +51,7 @@ All are single runs on three cores of a very busy machine.
 | | Result |
 |---|---|
 | `bench peak --scale 0.02 --rate 0.5 --gateways 3 --fault stutter-gateway` | No failed call. Ordinary calls were normal after 2 s, and the hot ones after 1 s |
+| The same with `--fault freeze-gateway`, whose handling is unchanged | No failed call, and normal after 0.67 s |
 | 60 pages behind a round-robin balancer, 16 s after a restart | 22, 23 and 17 sessions. Before, 30, 30 and none after 50 s |
 | `SlowGatewayTest`, two minutes each: all gateways lose 40%; one 10%; one 40% and the others 25% | No referral |
 

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
@@ -121,6 +124,29 @@ class SlowGatewayTest {
 
         assertThat(sessions()).containsExactly(PROCESSES, 0, 0);
         assertThat(hellos).isEqualTo(PROCESSES * (1 + 4));
+    }
+
+    @Test
+    void noHeartbeatTellsOfStallsWhileSomeServerCouldNotReadThat() {
+        var old = new Scenario(Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 3), 1, Versions.CLUSTER.oldest());
+        SimulatedServer slow = old.cluster.gateways().get(old.cluster.gateways().size() - 1);
+        slow.kill();
+        slow.install(Versions.CLUSTER);
+        slow.start();
+        old.cluster.awaitReady();
+        List<Integer> told = new ArrayList<>();
+        old.cluster.meshes().tap((from, to, parcel) -> {
+            for (Object message : Wiretap.unpackForServer(to, parcel)) {
+                if (message instanceof ToServer.Alive heartbeat) {
+                    told.add(heartbeat.stalledPercent());
+                }
+            }
+            return true;
+        });
+
+        Stutter.run(old, List.of(slow), 5_000, dice, server -> 40);
+
+        assertThat(told).containsOnly(0);
     }
 
     private Writers direct() {
