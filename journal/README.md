@@ -123,7 +123,8 @@ Deciding, commits across groups, turns and the history.
 | [one-log](decisions/store/one-log.md) | Why should one log carry a whole port, and what must change before it can? | current |
 | [one-log-effects](decisions/store/one-log-effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? | current |
 | [one-log-deciding](decisions/store/one-log-deciding.md) | How can a leader decide without the objects? | current |
-| [one-log-intake](decisions/store/one-log-intake.md) | What does an attempt's way to the leader cost, also in an overload? | current |
+| [a-busy-leaders-loop](decisions/store/a-busy-leaders-loop.md) | Why does the log's round take several times its floor, and what can leave the leader's thread? | current |
+| [one-log-intake](decisions/store/one-log-intake.md) | What does an attempt's way to the leader cost, also in an overload? | partly replaced |
 | [one-log-leader](decisions/store/one-log-leader.md) | What does a leader spend beside deciding and applying? | current |
 | [one-log-feeds](decisions/store/one-log-feeds.md) | How can followers feed the gateways, and keep the leader quiet? | partly replaced |
 | [one-log-outcomes](decisions/store/one-log-outcomes.md) | When may an outcome be forgotten? | current |

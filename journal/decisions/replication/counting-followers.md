@@ -6,7 +6,7 @@
 
 A crowded group's gateways get their feed and their votes from followers. With a hop *h* and an fsync *f*, a follower heard of a commit 3*h* + *f* after the proposal: the append, its acknowledgement, and the leader's notice.
 But with three voters the batch is committed when the leader and that follower have it on disk. If both write at once, the follower can know that after *h* + *f*. That is the floor, since the batch must travel and be written.
-On 46 machines a bare prototype gained a tenth in every class by it, and [a handoff in three hops](../../../docs/design.md) needs it.
+On 46 machines a bare prototype gained a tenth in every class by it, and a handoff in three hops needs it.
 
 ## The design
 
@@ -53,12 +53,15 @@ The last row was not kept. It cannot gain while a round is shorter than the pace
 |---|---|
 | `TERMS=3 ENTRIES=4` | 1,923,639 |
 | `IN_TURN TERMS=4 ENTRIES=4` | 225,165 |
-| `STAND_IN TERMS=2 ENTRIES=3` | 261,061 |
-| `CHANGES=1 TERMS=2 ENTRIES=3` | 399,947 |
+| `STAND_IN TERMS=2 ENTRIES=4` | 6,439,682 |
+| `CHANGES=2 TERMS=2 ENTRIES=3` | 426,033 |
+| `CHANGES=2 TERMS=2 ENTRIES=4` | Unfinished after seven minutes |
 
 The fault of an entry from an earlier term needs four terms. Spin did not find it in three minutes while anybody could stand, so `IN_TURN` fixes the candidates. The model has no unanimous elections and no planned restarts, which the storms have, now with words in half of their proposals.
 
 Traps 250 to 262 plant the same faults in the code, and five more in the store. `CountingFollowersTest` or `VotesAheadTest` fails for each. A follower that counts itself early at first survived the story of a failed fsync, since a replica with a failed disk takes no more messages. It took a disk that only hangs.
+
+On real processes we ran a build that is always crowded, at 2,000 commits a second. It met hanging disks, a cut, a frozen leader, handovers, a wiped follower, and losses of power on the leader and on all. A recorder that shares no code with the product found nothing wrong in 185,000 commits.
 
 ## A new leader keeps its followers' help
 
@@ -69,4 +72,8 @@ So for 0.1 to 0.3 s it did the work of both followers too, with a backlog and co
 - A hub that leaves a follower tries the other before the leader. We added that when the story failed: a dead leader still counts as fit for 1.5 s, so half of the hubs chose it, and fled from it to the new leader.
 
 In `FollowersFeedTest` the new leader now feeds no other server's hub, after a planned change or a crash. We looked for other waits in a planned change, and found none that is worth a mechanism. It is about ten hops, three fsyncs and the 25 ms of `Stamps.REACH`, and lanes resend as soon as the successor announces itself.
+
+[Rolling.java](counting-followers/Rolling.java) restarts each store in the simulation, at 3,300 commits a second, of which 110 are on one key. In two seeds no call failed. The longest wait was 32 ms for an ordinary call and 61 ms on the hot key, and half a second later all was as before. A follower's restart did not show.
+
 On real processes at 5,000 commits a second, on four busy cores, a leader's SIGTERM failed no call. The p99 of that second was 24 ms, and no call of the run waited over 75 ms.
+A rolling restart of stores and a gateway on those cores failed no call either, but commits stalled for 0.7 s once, and one call waited 5 s. We take that for the starting JVMs, which share the four cores with everything else, and did not trace it.

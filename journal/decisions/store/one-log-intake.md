@@ -1,6 +1,6 @@
 # An attempt's way to the deciding code, and back
 
-**Status: current.**
+**Status: partly replaced.** The second thread now [reads and writes more](a-busy-leaders-loop.md).
 
 ## The problem
 
