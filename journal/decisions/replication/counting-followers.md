@@ -37,7 +37,9 @@ The other way was a second commit index beside the library's. Checkpoints, trunc
 
 Neither part gains time without the other. Together they gain less than two hops, because a follower now waits for two particular disks, where the leader took the quickest two of three. A follower whose disk is slow learns from the next append, and one whose leader's disk is slow gets the notice as before.
 
-The last row was not kept. It cannot gain while a round is shorter than the pace, and on slow machines it would make more batches for a leader that is already the limit.
+On 46 slow machines, switched every two seconds, a follower applied a batch 2.2 ms after its arrival and not 8.8, as it no longer waited for a busy leader. The header made 16% more commits, with an error of 5. The ordinary p50 was too noisy to show anything ([the run](../store/a-busy-leaders-loop.md#what-each-change-gains)).
+
+The last row of the table was not kept. It cannot gain while a round is shorter than the pace, and on slow machines it would make more batches for a leader that is already the limit.
 
 ## What it costs
 
