@@ -43,6 +43,19 @@ These are on 32 quiet cores with TLS, three for each store, at `--scale 0.25 --r
 | And the JVM's usual inlining | 19 | 35; 25; 22; 20; 18 | 3.9; 63 |
 | And both | 23 | 23; 21; 25; 23; 21 | 2.6; 13 |
 
+We repeated that in turn with four cores for each store and `--rate 2.8`, or 41,000 ordinary commits a second. The host withheld 52 to 290 core-seconds in each run of 90 s, and one more run without a shadow timed out. None had a violation.
+
+| | Thousand ordinary commits in the three seconds from the strike | The new leader's µs a commit in those | Its C2 | Failed calls in the whole run |
+|---|---|---|---|---|
+| Nothing | 3; 11; 14 | 163; 58; 41 | 5.8 | 110,717 |
+| | 3; 17; 19 | 107; 38; 32 | 5.8 | 1,336 |
+| The shadow | 7; 31; 33 | 63; 19; 23 | 2.5 | 15,546 |
+| | 8; 37; 38 | 52; 19; 19 | 2.7 | 26,310 |
+| | 15; 41; 42 | 27; 17; 18 | 3.3 | 1,987 |
+
+So a new leader is as quick as the old one from its second second. **Yet no run was normal after 2 s, or after 7.** The old leader's thread was 70 to 82% busy, at 17 to 21 µs a commit, and its lane for shortcuts 56 to 93%.
+Four of the five runs were failing calls before the strike. What stands in the way is now slack, and not cold code. These runs write each object almost three times as often as the port does, and have no network delay, so their batches are small.
+
 ## The choice
 
 The shadow alone.
