@@ -9,23 +9,41 @@ And a process behind a load balancer could not be referred at all, so [a restart
 
 ## Who judges, and by what
 
-Only the last option was built.
+The last two options were built.
 
 | Option | Why not, or why |
 |---|---|
 | Each client times its probes, and tries others | It cannot tell its own stalls from the gateway's. The rule would be written twice, and in an overload all would look around |
 | The lane's lateness | A busy lane is late too. Its processes would take their work along, and make the next one late |
 | A fixed limit on stalls | On noisy hosts some gateways are always over it, and the rest get all the load |
-| **Stalls, against the median of the other gateways** | An idle thread measures them, so work does not count. It needs one number in the heartbeat |
+| Stalls, against the others' present median | An idle thread measures them, so work does not count. But it scattered the processes on real machines, as below |
+| **Stalls, against the others' worst of the last minutes** | It moves nobody where stalls are usual. Both need one number in the heartbeat |
 
-A gateway is slow if, in the last two seconds, it has stood still for 25% of the time plus one and a half times the others' median. It then refers all its processes at once, and takes none.
+A gateway is slow if, in the last two seconds, it has stood still for 25% of the time, and for two and a half times what four fifths of the others have shown at their worst. That memory fades in about five minutes. It then refers all its processes at once, and takes none.
 They go to its neighbours, up to half as much again as the mean, since those have the fewest shares to copy. The referral is marked as urgent, and so is followed even by a process that has just moved. A client of 0.5.0 follows it only if it has not moved for a minute.
 
 Three things keep processes from wandering:
 
-- The median. If all are slow, none is.
-- At most a third of the gateways are out at once. Gateways that decide in the same heartbeat can pass that, but only the median's half.
+- The others' worst. If all stall, at once or in turn, none is slow.
+- At most a tenth of the gateways, or one, are out at once. Those that decide in the same heartbeat can pass that, up to a fifth.
 - A gateway stays out for 15 s after its last stall, and others wait 15 s more. Under a quota the stalls come from the load itself, and end when it leaves. So each relapse doubles the first of these times, up to four minutes.
+
+## What went wrong
+
+The first rule was 25% plus one and a half times the others' median at that moment, for up to a third of the gateways. It passed the simulation, in which a bad host stays bad. **Our wrong guess was that real hosts do so too.**
+On 46 machines that withheld 12% on average, nearly every gateway lost 25 to 50% for some tens of seconds, each at its own time. The verdicts were true, and useless. The median gateway came to hold 110 shares for 48, and took 4.95 MB/s of feed for 1.9. The readers of all shares were moved again and again, and the busiest stores sent 80 MB/s for 37.
+
+We replayed the withheld time that five runs had recorded, of four to six minutes each. That stands in for the meter, and probably overstates on idle machines. The figures are verdicts:
+
+| The hosts withheld this part of the time wanted | 19% | 19% | 18% | 6% | 6% |
+|---|---|---|---|---|---|
+| The first rule | 21 | 32 | 45 | 33 | 19 |
+| The others' present 80th percentile | 5 | 3 | 16 | 16 | 16 |
+| The median of their worst in a minute | 16 | 6 | 14 | 14 | 17 |
+| **The present rule** | 0 | 0 | 0 | 2 | 2 |
+| That, and a second verdict on means of 20 s | 1 | 0 | 2 | 3 | 4 |
+
+**On such hosts the present rule does not leave a gateway that loses 40%.** We added one to each replay. No rule found it within 40 s, since those hosts do as much to all gateways. So the goal is met on quiet hosts only. The present rule has not run on many machines.
 
 ## Why it takes two seconds, and not one
 
