@@ -43,7 +43,7 @@ We replayed the withheld time that five runs had recorded, of four to six minute
 | **The present rule** | 0 | 0 | 0 | 2 | 2 |
 | That, and a second verdict on means of 20 s | 1 | 0 | 2 | 3 | 4 |
 
-**On such hosts the present rule does not leave a gateway that loses 40%.** We added one to each replay. No rule found it within 40 s, since those hosts do as much to all gateways. So the goal is met on quiet hosts only. The present rule has not run on many machines.
+**On such hosts the present rule does not leave a gateway that loses 40%.** We added one to each replay. No rule that we tried beside it usually found it in under 40 s, since those hosts do as much to all gateways. So the goal is met on quiet hosts only. The present rule has not run on many machines.
 
 ## Why it takes two seconds, and not one
 
