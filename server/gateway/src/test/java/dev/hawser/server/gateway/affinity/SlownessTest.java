@@ -57,10 +57,16 @@ class SlownessTest {
             List<Integer> before = slow();
             List<GatewayLoad> heard = IntStream.range(0, gateways.size())
                     .mapToObj(server -> new GatewayLoad(
-                            server, "" + server, false, !before.contains(server), 1, percentOf.applyAsInt(server, second)))
+                            server,
+                            "" + server,
+                            false,
+                            !before.contains(server),
+                            1,
+                            percentOf.applyAsInt(server, second)))
                     .toList();
             gateways.forEach(gateway -> gateway.review(heard, Micros.ofSeconds(second)));
-            verdicts += (int) slow().stream().filter(server -> !before.contains(server)).count();
+            verdicts += (int)
+                    slow().stream().filter(server -> !before.contains(server)).count();
         }
     }
 
