@@ -45,7 +45,8 @@ The first version rested one of two starved leaders, and gave its group to a thi
 Views wait for the slowest group, so a leader is now rested only if it is also worse than every other leader.
 
 **The quartile was not enough.** In the next run on 46 machines the lead moved again, for 10.0 ms against 4.5, from a store that lost 13% of its time to one that lost 8%. A leader at its limit delays even its quickest pings.
-So while a group logs over 640 KB a second, 8 ms are added to the stores that might take over. A store that sends everything 10 ms late is still left. We have not yet seen this on real machines.
+So while a group logs or copies over 640 KB a second, 8 ms are added to the stores that might take over. A store that sends everything 10 ms late is still left.
+In the two runs after that, nothing moved under load, on hosts that withheld up to a fifth of the time. One move came before the load, for 10.0 ms against 4.6: the leader had been serving copies to twenty gateways for 48 s, and had logged nothing. Its host was also withholding a third. Copies now count as work too, which we have not run there.
 
 Three stores that all lost half of their time moved the lead in the simulation, as a leader's latest reports were compared with its followers' averages, which lag. Its own average must now be clearly worse too, and a store that stalls is not judged by its round trips.
 

@@ -26,7 +26,7 @@ public sealed interface ToServer extends Message {
      * A leader's announcement, for {@link Leaders#onLeading}.
      *
      * @param replicationMicros how long its batches since the last announcement took to replicate, on average, or 0 if there were none
-     * @param loggedBytes the size of those batches
+     * @param loggedBytes the size of those batches, and of the copies of shares that it has served, which load it likewise
      * @param index the last batch that it has applied, which lies in that era
      */
     @Kind(1)

@@ -53,6 +53,7 @@ public final class Copies {
     private long fedBytes;
     private boolean busy;
     private boolean isServing;
+    private long servedBytes;
 
     public Copies(GroupContext context, GroupState state, FeedTail tail, int term) {
         this.context = context;
@@ -177,6 +178,13 @@ public final class Copies {
         }
     }
 
+    /** Returns how much it has sent since the last call. */
+    public long takeServedBytes() {
+        long taken = servedBytes;
+        servedBytes = 0;
+        return taken;
+    }
+
     public void onFed(int bytes) {
         fedBytes += bytes;
     }
@@ -205,6 +213,7 @@ public final class Copies {
         OpenCopy copy = asked.iterator().next();
         asked.remove(copy);
         copy.sentBytes = copy.send();
+        servedBytes += copy.sentBytes;
         copy.sentAtMicros = context.nowMicros();
         if (copy.isOver()) {
             open.remove(copy.id);
