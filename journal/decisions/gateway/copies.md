@@ -59,6 +59,30 @@ Stores cannot be added as gateways can, so **the copies stay.** Dropping only th
 
 **The hub's tick visits each share twice,** where it took seven passes, and a new filter looks at no more than 1,025 shares. Neither was timed.
 
+## On 46 machines
+
+One run had both changes to folding, so it cannot tell them apart. Its hosts were noisier than before, and [a faulty rule](slow-gateways.md#what-went-wrong) had scattered the processes, so that a usual gateway held 110 shares.
+
+| Cores | Before | After |
+|---|---|---|
+| A reader of all shares, nearly alone on its gateway: the lane | 0.5 to 0.6 | 0.25 |
+| Folding 400 shares | 0.3, on that lane | 0.22 with the loads, on its own thread |
+| The median gateway's lane | 0.48 | 0.41, and 0.07 for copies |
+| All 20 gateways | 11 to 13 | 12.0 |
+
+**So the lanes have more room, and no gain in the total has been shown.**
+
+In another run, at 80% of the rate, five gateways had [two lanes](copies/two-lanes.patch), with the hub on the first. These are the four of them that had a usual load, beside the ten with one lane that had:
+
+| | One lane | Two |
+|---|---|---|
+| The busiest lane, in cores | 0.30 to 0.51 | 0.22 to 0.29 |
+| The lanes' µs for each frame | 34 to 67 | 41 to 52 |
+| A hot attempt's wait for its votes, mean in ms | 70 to 86 | 75 to 85 |
+| Messages to other servers, a second | 400 to 530 | 640 to 670 |
+
+We had expected the hop from the hub to be dear, and it did not show. Two lanes meet the 35%. But each lane sends its own bundles, so the leader gets about 40% more, and its thread is what limits the cluster. So the default stays at one lane for three cores, and `threads.gateway` sets more.
+
 ## What was not built
 
 | Option | Estimate | Why not |
@@ -66,7 +90,6 @@ Stores cannot be added as gateways can, so **the copies stay.** Dropping only th
 | Downloads on the other thread | 5% of a lane | A step takes a millisecond, and a lane is in one for 3% of the time. A frame's filter and window would have to be shared between threads |
 | A second way to write frames that have only entries | 4% of a lane | That is too little for two paths |
 | Yielding within a slot of the beat, or a tick | 0.1 ms less for a hop | On a saturated lane the beat would get a quarter of a millisecond in each pass, and views would [fall behind](../../bugs/busy-gateways-leave-views-behind.md) again |
-| Two lanes on three cores | Each under 35%, and more in all | Half of the votes and feeds would cross a thread, and such a hop took about a millisecond on those machines. It remains a setting |
 | A beat of 40 ms | A third of the gateways' cores | It adds up to 20 ms to the time until a watcher sees a commit, which is the number that matters |
 
 Only the last would reach 10 cores for all servers. Otherwise it takes fewer and fuller gateways, or a record layer for TLS that keeps a session's keys in one place.
