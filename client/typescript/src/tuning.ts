@@ -7,8 +7,10 @@ export const TUNING = {
   queueingMs: 120,
   /** How long a view may go without news before it counts as stale. A healthy one has news four times a second. */
   staleViewMs: 1000,
-  /** How long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
+  /** How long a request for a turn must wait to show that its queue is slow. Chance seldom makes one wait so long. */
   slowQueueMs: 500,
+  /** How overdue a probe must be for new calls to wait. What a crowd sends in that time can take a slow gateway ten times as long. */
+  overdueProbeMs: 250,
   /** How long, beyond a few round trips, later calls wait for one that is fetching or in doubt, before they check that it is stuck. */
   lateGlimpseMs: 250,
   /** How long the cluster may be slow before that is believed to be its capacity. */

@@ -70,3 +70,6 @@ Other processes keep 120 ms, since on many machines an ordinary commit takes lon
 
 **3. The compiler** takes up to a core in each driver for as long as a first overload lasts. That is left.
 
+## A slow gateway
+
+New calls waited once a probe was half a second overdue. In `BusyGatewayTest` the onset of an overload then made views 4.2 to 5.1 s old, against a limit of 5, so an unrelated change of timing failed it. At a quarter of a second they are 3.2 s old with each seed.

@@ -33,7 +33,7 @@ const ROUND_TRIPS_FOR_A_MOVE = 9;
 export class Calls implements CallContext {
   readonly admission = new Admission(
     () => this.#isLongWithoutNews(performance.now() - this.#viewMoved.atMs),
-    () => this.connection.probes.overdueMs > TUNING.slowQueueMs,
+    () => this.connection.probes.overdueMs > TUNING.overdueProbeMs,
   );
   readonly #outages = new RecentOutages();
   readonly lines = new Lines(this.#outages);

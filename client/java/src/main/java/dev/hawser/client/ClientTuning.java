@@ -88,9 +88,14 @@ public record ClientTuning(
         return 5 * sweepMicros;
     }
 
-    /** Returns how long a request for a turn, or a probe, must wait to show that its queue is slow. Chance seldom makes one wait so long. */
+    /** Returns how long a request for a turn must wait to show that its queue is slow. Chance seldom makes one wait so long. */
     public long slowQueueMicros() {
         return staleViewMicros / 2;
+    }
+
+    /** Returns how overdue a probe must be for new calls to wait. What a crowd sends in that time can take a slow gateway ten times as long. */
+    public long overdueProbeMicros() {
+        return staleViewMicros / 4;
     }
 
     /** Returns the least time that an attempt is allowed for its answer. A deadline is noticed up to a sweep late. */

@@ -14,7 +14,7 @@
  *       most take more than twice the idle time plus 120 ms, or many calls await turns, the limit falls to a little
  *       less than carries the process's best recent rate. Otherwise it creeps up. A process with a backlog allows as
  *       little as 15 ms while many of its attempts lose. Reruns go ahead of new calls. While a
- *       probe is half a second overdue, new calls wait too, but for four at a time, since the gateway has not even read
+ *       probe is a quarter of a second overdue, new calls wait too, but for four at a time, since the gateway has not even read
  *       what was sent. A slow denial counts as a slow attempt, and one that has overtaken a backlog does not count.
  *   <li><b>A limit on losses.</b> While over one attempt in twelve loses to another process, a process with over 256 in
  *       flight sends fewer, but always enough to fill its link ({@code ContentionLimit}).
