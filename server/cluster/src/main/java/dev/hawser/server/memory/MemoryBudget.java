@@ -21,6 +21,7 @@ public final class MemoryBudget {
     public static final long MOST_BYTES = 128 << 20;
 
     private static final int ROOM_LEFT_IN_OWN_SIZES = 1_024;
+    private static final int PARTS_FOR_OPTIONAL = 4;
 
     private final LongSupplier limitBytes;
     private final Map<Object, Long> bytesByHolder = new HashMap<>();
@@ -39,20 +40,29 @@ public final class MemoryBudget {
         return limitBytes.getAsLong();
     }
 
+    public synchronized long takenBytes() {
+        return takenBytes;
+    }
+
     /** Takes room for a piece of work, if the holder may have it. Holders are told apart by {@code equals}. */
     public synchronized boolean tryTake(Object holder, long bytes) {
-        return tryTake(holder, bytes, ROOM_LEFT_IN_OWN_SIZES * bytes);
+        return tryTake(holder, bytes, ROOM_LEFT_IN_OWN_SIZES * bytes, limitBytes());
     }
 
     /** Takes room for what may be held for good. However small that is, the holder must leave as much free as it has. */
     public synchronized boolean tryTakeForLong(Object holder, long bytes) {
-        return tryTake(holder, bytes, Long.MAX_VALUE);
+        return tryTake(holder, bytes, Long.MAX_VALUE, limitBytes());
     }
 
-    private boolean tryTake(Object holder, long bytes, long mostToLeaveBytes) {
+    /** Does the same for what only saves work. That is kept only while most of the budget is free. */
+    public synchronized boolean tryTakeOptional(Object holder, long bytes) {
+        return tryTake(holder, bytes, Long.MAX_VALUE, limitBytes() / PARTS_FOR_OPTIONAL);
+    }
+
+    private boolean tryTake(Object holder, long bytes, long mostToLeaveBytes, long mostBytes) {
         long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + bytes;
         long mustLeaveBytes = Math.min(ownBytes, mostToLeaveBytes);
-        if (takenBytes + bytes + mustLeaveBytes > limitBytes.getAsLong()) {
+        if (takenBytes + bytes + mustLeaveBytes > mostBytes) {
             return false;
         }
         take(holder, bytes);

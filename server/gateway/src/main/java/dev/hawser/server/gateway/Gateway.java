@@ -59,6 +59,7 @@ public final class Gateway {
                 heap,
                 !authenticator.equals(Authenticator.ALLOW_ALL));
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
+        var openShares = new MemoryBudget(heap::roomForOpenShares);
         var shared = new Lane.Shared(
                 settings,
                 clock,
@@ -70,12 +71,12 @@ public final class Gateway {
                 hub,
                 reception,
                 new MemoryBudget(heap::roomForWork),
-                new OldCopies(() -> roomForOldCopies(settings, heap)),
+                new OldCopies(() -> roomForOldCopies(settings, heap, openShares)),
                 heap,
                 new MemoryBudget(heap::roomForWork),
                 new MemoryBudget(heap::roomForWork),
                 new LookupRoom(heap::roomForWork),
-                new MemoryBudget(heap::roomForOpenShares),
+                openShares,
                 new SeniorReaders(),
                 new AtomicLong(),
                 loads);
@@ -170,9 +171,9 @@ public final class Gateway {
     }
 
     /** Old copies get what the present ones leave, but some room however full the heap is. */
-    private long roomForOldCopies(GatewaySettings settings, Heap heap) {
+    private long roomForOldCopies(GatewaySettings settings, Heap heap, MemoryBudget openShares) {
         long mostBytes = settings.oldCopiesBytes();
-        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes()));
+        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes() - openShares.takenBytes()));
     }
 
     private GatewayReport reportOnHub() {

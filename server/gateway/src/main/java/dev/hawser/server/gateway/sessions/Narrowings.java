@@ -38,7 +38,7 @@ final class Narrowings {
         KeyRanges ranges = KeyRanges.of(narrow.ranges()).withForms(narrow.forms());
         boolean hasFewForms = narrow.forms().stream()
                 .allMatch(form -> ranges.formsFor(form.prefix()).size() <= MOST_FORMS_PER_COLLECTION);
-        if (!narrow.ranges().isEmpty() && hasFewForms && room.tryCover(shareEquivalents + needed)) {
+        if (!narrow.ranges().isEmpty() && hasFewForms && room.tryCoverOptional(shareEquivalents + needed)) {
             shareEquivalents += needed;
             byName.put(narrow.share(), new Kept(new RangeFilter(ranges), needed));
         }

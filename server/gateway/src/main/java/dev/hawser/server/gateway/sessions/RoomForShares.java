@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.server.memory.MemoryBudget;
+import java.util.function.LongPredicate;
 
 /**
  * What it takes to keep track of the shares that one session holds, apart from their copies. All but a few count against its identity. The
@@ -28,8 +29,17 @@ final class RoomForShares {
 
     /** Takes room for so many shares in all, and tells whether there was enough. */
     boolean tryCover(int shares) {
+        return tryCover(shares, bytes -> budget.tryTakeForLong(holder, bytes));
+    }
+
+    /** Does the same for what the session can do without. */
+    boolean tryCoverOptional(int shares) {
+        return tryCover(shares, bytes -> budget.tryTakeOptional(holder, bytes));
+    }
+
+    private boolean tryCover(int shares, LongPredicate tryTake) {
         if (shares > coveredShares) {
-            if (!budget.tryTakeForLong(holder, (shares - coveredShares) * BYTES_PER_SHARE)) {
+            if (!tryTake.test((shares - coveredShares) * BYTES_PER_SHARE)) {
                 return false;
             }
             coveredShares = shares;
