@@ -17,7 +17,7 @@ class CrowdOfConsumersTest extends FeedStory {
     private static final int LAG_FOR_25_ANSWERS_A_SECOND = 200_000;
 
     @ParameterizedTest
-    @CsvSource({"1, 40", "1, 120", "3, 120"})
+    @CsvSource({"1, 40", "1, 120", "1, 200", "3, 120"})
     void eachGetsPageAfterPage(int stores, int readers) {
         story = new Scenario(stores, stores, 1);
         write(story.connect(), 1, 10);
