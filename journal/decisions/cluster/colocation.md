@@ -33,6 +33,6 @@ None of these was built.
 ## Costs and gaps
 
 - A colocation that outgrows a leader does not split. `status` says so, and an operator must divide it.
-- A backup has the patterns and not the groups, which took backup format 5. A restore spreads colocations by their number, and not by their size.
+- A backup has the patterns and not the groups, which took backup format 5. A restore places each colocation as one unit, [by its size](../../bugs/a-restore-misplaces-colocations.md).
 - A move that is called off is tried again after a minute, for ever. Until it succeeds, the status is not settled.
 - The gain has not been measured on many machines. `bench peak --ports N` is for that.

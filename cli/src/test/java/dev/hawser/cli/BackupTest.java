@@ -35,6 +35,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
@@ -698,6 +699,58 @@ class BackupTest {
             assertThat(hawser.locate("north/yard").group())
                     .isEqualTo(hawser.locate("north/gate").group())
                     .isNotEqualTo(hawser.locate("south/yard").group());
+        }
+    }
+
+    /** Dealt out in their order, the two large ports would share a group, whose servers may have no room for both. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreSpreadsColocationsByTheirSizes(boolean hasUniqueIndex) throws OutcomeUnknownException {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            for (String port : List.of("north", "creek", "south", "cove")) {
+                hawser("colocate", "set", "-c", cluster.addresses(), port, port + "/*").succeeded();
+                if (hasUniqueIndex) {
+                    var index = new IndexDefinition(port, port + "/yard*", "slots", "box", true);
+                    hawser.admin("create-index", Json.write(index));
+                }
+                byte[] plan = new byte[port.endsWith("th") ? 500_000 : 10];
+                for (Share share : hawser.create(List.of(port + "/berth", port + "/yard1", port + "/yard2"))) {
+                    hawser.run(tx -> share.map("plans", byte[].class).put(tx, "plan", plan));
+                }
+            }
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored =
+                TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(2).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            var ports = Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class).colocations();
+            assertThat(ports).hasSize(4).allMatch(port -> port.shares() == 3 && port.elsewhere() == 0);
+            assertThat(ports)
+                    .filteredOn(port -> port.name().endsWith("th"))
+                    .map(Colocations.Item::group)
+                    .containsExactlyInAnyOrder(1, 2);
+        }
+    }
+
+    @Test
+    void aUniqueIndexWithoutSharesIsRestoredBesideOneThatOverlapsItInAColocation() {
+        try (var cluster = TestCluster.start(SMALL)) {
+            Hawser hawser = cluster.connect();
+            hawser("colocate", "set", "-c", cluster.addresses(), "north", "north/*").succeeded();
+            hawser("colocate", "set", "-c", cluster.addresses(), "south", "south/*").succeeded();
+            hawser.admin("create-index", Json.write(new IndexDefinition("cold", "south/yard/cold*", "plugs", "box", true)));
+            hawser.admin("create-index", Json.write(new IndexDefinition("yards", "south/yard/*", "slots", "box", true)));
+            hawser.create(List.of("north/berth", "south/berth", "south/yard/1"));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), file).succeeded();
+
+            assertThat(Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class).colocations())
+                    .hasSize(2)
+                    .allMatch(port -> port.shares() > 0 && port.elsewhere() == 0);
         }
     }
 

@@ -134,10 +134,7 @@ public final class Copies {
     /** Returns them without their groups, which mean nothing in another cluster. */
     static Colocations colocationsIn(Hawser hawser) {
         try {
-            return new Colocations(
-                    Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
-                            .map(item -> new Colocation(item.name(), item.patterns(), 0))
-                            .toList());
+            return new Colocations(placedColocationsIn(hawser).all().stream().map(each -> each.in(0)).toList());
         } catch (HawserException refused) {
             if (!String.valueOf(refused.getMessage()).contains("knows no such command")) {
                 throw refused;
@@ -145,6 +142,13 @@ public final class Copies {
             // A cluster has none while any of its servers is of 0.5.0.
             return Colocations.NONE;
         }
+    }
+
+    /** Returns them with their groups. The cluster must have switched to version 11. */
+    static Colocations placedColocationsIn(Hawser hawser) {
+        return new Colocations(Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
+                .map(item -> new Colocation(item.name(), item.patterns(), item.group()))
+                .toList());
     }
 
     static Revocations revocationsIn(Hawser hawser) {

@@ -4,15 +4,15 @@ import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.NamePatterns;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * The shares of a backup that unique indexes keep together in one group, by their positions in the manifest.
  *
  * @param anchors one share of each of those indexes. There is at least one
- * @param isMovable false if one of the indexes has no share, and so settles in group 1
  */
-record PinnedShares(List<Integer> shares, List<Integer> anchors, boolean isMovable) {
+record PinnedShares(List<Integer> shares, List<Integer> anchors) {
     static List<PinnedShares> in(Manifest manifest) {
         List<PinnedShares> all = new ArrayList<>();
         for (List<String> patterns : overlappingPatterns(manifest.indexes())) {
@@ -27,11 +27,28 @@ record PinnedShares(List<Integer> shares, List<Integer> anchors, boolean isMovab
             if (!ofEach.isEmpty()) {
                 all.add(new PinnedShares(
                         ofEach.stream().flatMap(List::stream).distinct().toList(),
-                        ofEach.stream().map(shares -> shares.get(0)).toList(),
-                        ofEach.size() == patterns.size()));
+                        ofEach.stream().map(shares -> shares.get(0)).toList()));
             }
         }
         return all;
+    }
+
+    /**
+     * Returns the indexes in an order in which overlapping unique ones settle in one group. One without shares would choose a group by itself,
+     * so it waits until one that it overlaps has been ordered, if there is any that can go first.
+     */
+    static List<IndexDefinition> inSafeOrder(Manifest manifest) {
+        List<IndexDefinition> left = new ArrayList<>(manifest.indexes());
+        List<IndexDefinition> ordered = new ArrayList<>();
+        Predicate<IndexDefinition> hasItsGroup = index -> !index.unique()
+                || manifest.shares().stream().anyMatch(share -> NamePatterns.matches(index.pattern(), share))
+                || ordered.stream().anyMatch(other -> other.unique() && NamePatterns.overlap(other.pattern(), index.pattern()));
+        while (!left.isEmpty()) {
+            IndexDefinition next = left.stream().filter(hasItsGroup).findFirst().orElse(left.get(0));
+            left.remove(next);
+            ordered.add(next);
+        }
+        return ordered;
     }
 
     /** A share that is created later may match several patterns, and can be in only one group. */

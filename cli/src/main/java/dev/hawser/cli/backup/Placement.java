@@ -7,6 +7,8 @@ import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.NamePatterns;
@@ -16,13 +18,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntPredicate;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,24 +39,27 @@ final class Placement {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+    /** In a plan, this stands before the name of a colocation. No share's name has it. */
+    private static final String COLOCATION = "*";
+
     private final Hawser hawser;
     private final Manifest manifest;
     private final List<String> hidden;
     private final long[] sizes;
-    private final ToLongFunction<Order> mover;
+    private final ToLongBiFunction<String, Object> step;
     private final List<PinnedShares> pinned;
 
     /**
      * Takes, for each of the manifest's shares, the name by which the restore asks for it, and its bytes.
      *
-     * @param mover orders a move, and returns the version of the directory that knows of it
+     * @param step gives a command with its arguments, and returns the version of the directory that knows of it
      */
-    Placement(Hawser hawser, Manifest manifest, List<String> hidden, long[] sizes, ToLongFunction<Order> mover) {
+    Placement(Hawser hawser, Manifest manifest, List<String> hidden, long[] sizes, ToLongBiFunction<String, Object> step) {
         this.hawser = hawser;
         this.manifest = manifest;
         this.hidden = hidden;
         this.sizes = sizes;
-        this.mover = mover;
+        this.step = step;
         pinned = PinnedShares.in(manifest);
     }
 
@@ -69,10 +75,13 @@ final class Placement {
         }
         Set<Integer> anchors =
                 pinned.stream().flatMap(together -> together.anchors().stream()).collect(Collectors.toSet());
+        Colocations colocations =
+                manifest.colocations().all().isEmpty() ? Colocations.NONE : Copies.placedColocationsIn(hawser);
+        // The shares of a colocation are created once its group is settled.
+        IntPredicate isPlacedAlone = share -> !following.contains(share) && colocations.of(nameOf(share)) == null;
         createLargestFirst(
                 weights,
-                share ->
-                        anchors.contains(share) || (weights[share] >= SMALL_SHARE_BYTES && !following.contains(share)));
+                share -> anchors.contains(share) || (weights[share] >= SMALL_SHARE_BYTES && isPlacedAlone.test(share)));
         boolean isLarge = Arrays.stream(sizes).sum() >= LargeShares.LEAST_BYTES;
         if (!isLarge && pinned.isEmpty()) {
             return;
@@ -87,12 +96,20 @@ final class Placement {
         ShareListing.fetch("", arguments -> hawser.admin("shares", arguments))
                 .shares()
                 .forEach(share -> groups.put(share.name(), share.group()));
-        List<Placed> created = IntStream.range(0, sizes.length)
-                .filter(share -> groups.containsKey(nameOf(share)) && !following.contains(share))
+        List<Placed> units = IntStream.range(0, sizes.length)
+                .filter(share -> groups.containsKey(nameOf(share)) && isPlacedAlone.test(share))
                 .mapToObj(share -> new Placed(nameOf(share), weights[share], groups.getOrDefault(nameOf(share), 0)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        Map<Colocation, Long> bytesByColocation = new LinkedHashMap<>();
+        for (int share = 0; share < sizes.length; share++) {
+            Colocation owner = colocations.of(nameOf(share));
+            if (owner != null && !following.contains(share)) {
+                bytesByColocation.merge(owner, weights[share], Long::sum);
+            }
+        }
+        bytesByColocation.forEach((each, bytes) -> units.add(new Placed(COLOCATION + each.name(), bytes, each.group())));
         // Equal numbers do not even out a few very large shares, and groups have servers in common.
-        move(isLarge ? LargeShares.moves(cluster, created) : List.of(), groups);
+        move(isLarge ? LargeShares.moves(cluster, units) : List.of(), groups, colocations);
     }
 
     /** The pinned shares must all have their group before an index is dropped. */
@@ -102,27 +119,32 @@ final class Placement {
         createLargestFirst(sizes, all::contains);
     }
 
-    private void move(List<Placed> plan, Map<String, Integer> groups) {
-        Map<String, Integer> wanted = new TreeMap<>(groups);
-        plan.stream()
-                .filter(move -> manifest.colocations().of(move.name()) == null)
-                .forEach(move -> wanted.put(move.name(), move.group()));
-        for (PinnedShares together : pinned) {
-            int home = together.isMovable()
-                    ? wanted.getOrDefault(nameOf(together.anchors().get(0)), Merges.SURVIVOR)
-                    : Merges.SURVIVOR;
-            together.shares().forEach(share -> wanted.replace(nameOf(share), home));
-        }
-        // An earlier run may have ordered indexes.
+    private void move(List<Placed> plan, Map<String, Integer> groups, Colocations colocations) {
+        // An earlier run may have ordered indexes, which it did after its moves.
         List<IndexDefinition> unique = Copies.indexesIn(hawser).stream()
                 .filter(IndexDefinition::unique)
                 .toList();
+        Map<String, Integer> planned = plan.stream().collect(Collectors.toMap(Placed::name, Placed::group));
+        Map<Colocation, Integer> homes = new HashMap<>();
+        for (Colocation each : colocations.all()) {
+            int home = unique.isEmpty() ? planned.getOrDefault(COLOCATION + each.name(), each.group()) : each.group();
+            homes.put(each, home);
+            if (home != each.group()) {
+                step.applyAsLong("colocate", each.in(home));
+            }
+        }
+        Map<String, Integer> wanted = new TreeMap<>(groups);
+        wanted.replaceAll((name, group) -> homes.getOrDefault(colocations.of(name), planned.getOrDefault(name, group)));
+        for (PinnedShares together : pinned) {
+            int home = wanted.getOrDefault(nameOf(together.anchors().get(0)), Merges.SURVIVOR);
+            together.shares().forEach(share -> wanted.replace(nameOf(share), home));
+        }
         long version = 0;
         for (Map.Entry<String, Integer> place : wanted.entrySet()) {
             String name = place.getKey();
             if (!place.getValue().equals(groups.get(name))
                     && unique.stream().noneMatch(index -> NamePatterns.matches(index.pattern(), name))) {
-                version = mover.applyAsLong(Order.forMove(name, place.getValue()));
+                version = step.applyAsLong("move", Order.forMove(name, place.getValue()));
             }
         }
         statusAfterMoves(version);

@@ -158,7 +158,7 @@ public final class Restorer {
                         manifest.shares().get(i), manifest.generations().get(i)))
                 .toList();
         createClosed(hidden);
-        var placement = new Placement(hawser, manifest, hidden, sizes, move -> step("move", move));
+        var placement = new Placement(hawser, manifest, hidden, sizes, this::step);
         placement.beforeIndexes(step("confirm-restore", Order.forBackup(backup, 0)));
         orderForEachIndex("create-index", manifest);
         placement.afterIndexes();
@@ -198,7 +198,7 @@ public final class Restorer {
     }
 
     private void orderForEachIndex(String command, Manifest manifest) {
-        for (IndexDefinition index : manifest.indexes()) {
+        for (IndexDefinition index : PinnedShares.inSafeOrder(manifest)) {
             step(command, index);
         }
     }
