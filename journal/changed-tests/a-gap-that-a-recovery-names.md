@@ -11,3 +11,6 @@ The judge is unchanged if fewer than half of the disks were lost, if the report 
 - Behind the gap the feed has every commit, its values form one chain, and each entry that it has changed ends as the share holds it.
 
 So it asks for less only in the stretch that the report has named. The first two demands are new. On the build in which the seed failed, it passes with this judge and no other change.
+
+**Third reading, of the code as merged.** `FeedMirror` from the start is as strict as the map that it replaced. Behind a gap it cannot know the value before a cell's first change, or a cell that never changes, and it excuses nothing else. The excuse for a missing commit ends at the history's real start, which may be earlier than the reported one.
+The report is itself checked, since a gap that it omits or understates fails. What no judge here shows is that the gap was unavoidable. With a minority of the disks lost none is allowed.

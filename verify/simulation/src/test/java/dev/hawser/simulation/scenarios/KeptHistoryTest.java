@@ -15,6 +15,9 @@ import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
+import dev.hawser.FeedCommit;
+import dev.hawser.server.peers.ToHistory;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +30,8 @@ class KeptHistoryTest extends FeedStory {
     void aRemovalWaitsUntilTheNewFollowerHasTheHistory() {
         write(story.connect(), 150, 2_000);
         var operator = new Operator(story);
-        story.cluster.addServer(true, false).start();
+        SimulatedServer successor = story.cluster.addServer(true, false);
+        successor.start();
         story.passMillis(8_000);
         int follower = story.leaderOf("share0").id() % 3 + 1;
         Runnable fetch = holdUpFetching();
@@ -39,6 +43,7 @@ class KeptHistoryTest extends FeedStory {
         operator.awaitStatus(status -> !isMember(status, follower));
         story.passMillis(1_000);
         assertThat(operator.status().history().stores()).hasSize(3).allMatch(store -> store.bytes() > 398_000);
+        assertThat(commitsOn(successor)).hasSize(150);
     }
 
     @ParameterizedTest
@@ -266,6 +271,13 @@ class KeptHistoryTest extends FeedStory {
         story.passMillis(20_000);
 
         assertThat(historyBytesOf(behind.id())).isGreaterThan(398_000);
+        assertThat(commitsOn(behind)).hasSize(150);
+    }
+
+    /** Reads the feed from this store alone, as the size of packed files cannot show that no commit is missing. */
+    private List<FeedCommit> commitsOn(SimulatedServer store) {
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHistory.Read && to.server() != store.id());
+        return readAll(open(story.connect(), "billing"));
     }
 
     private long historyBytesOf(int server) {
