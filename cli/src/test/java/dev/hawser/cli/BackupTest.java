@@ -709,7 +709,8 @@ class BackupTest {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();
             for (String port : List.of("north", "creek", "south", "cove")) {
-                hawser("colocate", "set", "-c", cluster.addresses(), port, port + "/*").succeeded();
+                hawser("colocate", "set", "-c", cluster.addresses(), port, port + "/*")
+                        .succeeded();
                 if (hasUniqueIndex) {
                     var index = new IndexDefinition(port, port + "/yard*", "slots", "box", true);
                     hawser.admin("create-index", Json.write(index));
@@ -725,7 +726,8 @@ class BackupTest {
                 TestCluster.start(ClusterPlan.servers(2).replicas(1).groups(2).forRestore())) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
-            var ports = Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class).colocations();
+            var ports = Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class)
+                    .colocations();
             assertThat(ports).hasSize(4).allMatch(port -> port.shares() == 3 && port.elsewhere() == 0);
             assertThat(ports)
                     .filteredOn(port -> port.name().endsWith("th"))
@@ -738,17 +740,22 @@ class BackupTest {
     void aUniqueIndexWithoutSharesIsRestoredBesideOneThatOverlapsItInAColocation() {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();
-            hawser("colocate", "set", "-c", cluster.addresses(), "north", "north/*").succeeded();
-            hawser("colocate", "set", "-c", cluster.addresses(), "south", "south/*").succeeded();
-            hawser.admin("create-index", Json.write(new IndexDefinition("cold", "south/yard/cold*", "plugs", "box", true)));
-            hawser.admin("create-index", Json.write(new IndexDefinition("yards", "south/yard/*", "slots", "box", true)));
+            hawser("colocate", "set", "-c", cluster.addresses(), "north", "north/*")
+                    .succeeded();
+            hawser("colocate", "set", "-c", cluster.addresses(), "south", "south/*")
+                    .succeeded();
+            hawser.admin(
+                    "create-index", Json.write(new IndexDefinition("cold", "south/yard/cold*", "plugs", "box", true)));
+            hawser.admin(
+                    "create-index", Json.write(new IndexDefinition("yards", "south/yard/*", "slots", "box", true)));
             hawser.create(List.of("north/berth", "south/berth", "south/yard/1"));
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
         try (var restored = TestCluster.start(ClusterPlan.servers(1).groups(2).forRestore())) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
-            assertThat(Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class).colocations())
+            assertThat(Json.read(restored.connect().admin("colocations", "{}"), Colocations.Listing.class)
+                            .colocations())
                     .hasSize(2)
                     .allMatch(port -> port.shares() > 0 && port.elsewhere() == 0);
         }

@@ -134,7 +134,9 @@ public final class Copies {
     /** Returns them without their groups, which mean nothing in another cluster. */
     static Colocations colocationsIn(Hawser hawser) {
         try {
-            return new Colocations(placedColocationsIn(hawser).all().stream().map(each -> each.in(0)).toList());
+            return new Colocations(placedColocationsIn(hawser).all().stream()
+                    .map(each -> each.in(0))
+                    .toList());
         } catch (HawserException refused) {
             if (!String.valueOf(refused.getMessage()).contains("knows no such command")) {
                 throw refused;
@@ -146,9 +148,10 @@ public final class Copies {
 
     /** Returns them with their groups. The cluster must have switched to version 11. */
     static Colocations placedColocationsIn(Hawser hawser) {
-        return new Colocations(Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
-                .map(item -> new Colocation(item.name(), item.patterns(), item.group()))
-                .toList());
+        return new Colocations(
+                Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class).colocations().stream()
+                        .map(item -> new Colocation(item.name(), item.patterns(), item.group()))
+                        .toList());
     }
 
     static Revocations revocationsIn(Hawser hawser) {

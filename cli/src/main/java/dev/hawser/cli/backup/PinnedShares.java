@@ -42,7 +42,8 @@ record PinnedShares(List<Integer> shares, List<Integer> anchors) {
         List<IndexDefinition> ordered = new ArrayList<>();
         Predicate<IndexDefinition> hasItsGroup = index -> !index.unique()
                 || manifest.shares().stream().anyMatch(share -> NamePatterns.matches(index.pattern(), share))
-                || ordered.stream().anyMatch(other -> other.unique() && NamePatterns.overlap(other.pattern(), index.pattern()));
+                || ordered.stream()
+                        .anyMatch(other -> other.unique() && NamePatterns.overlap(other.pattern(), index.pattern()));
         while (!left.isEmpty()) {
             IndexDefinition next = left.stream().filter(hasItsGroup).findFirst().orElse(left.get(0));
             left.remove(next);

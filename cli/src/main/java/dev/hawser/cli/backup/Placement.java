@@ -54,7 +54,12 @@ final class Placement {
      *
      * @param step gives a command with its arguments, and returns the version of the directory that knows of it
      */
-    Placement(Hawser hawser, Manifest manifest, List<String> hidden, long[] sizes, ToLongBiFunction<String, Object> step) {
+    Placement(
+            Hawser hawser,
+            Manifest manifest,
+            List<String> hidden,
+            long[] sizes,
+            ToLongBiFunction<String, Object> step) {
         this.hawser = hawser;
         this.manifest = manifest;
         this.hidden = hidden;
@@ -107,7 +112,8 @@ final class Placement {
                 bytesByColocation.merge(owner, weights[share], Long::sum);
             }
         }
-        bytesByColocation.forEach((each, bytes) -> units.add(new Placed(COLOCATION + each.name(), bytes, each.group())));
+        bytesByColocation.forEach(
+                (each, bytes) -> units.add(new Placed(COLOCATION + each.name(), bytes, each.group())));
         // Equal numbers do not even out a few very large shares, and groups have servers in common.
         move(isLarge ? LargeShares.moves(cluster, units) : List.of(), groups, colocations);
     }
@@ -125,12 +131,13 @@ final class Placement {
                 .filter(IndexDefinition::unique)
                 .toList();
         Map<String, Integer> planned = plan.stream().collect(Collectors.toMap(Placed::name, Placed::group));
+        long version = 0;
         Map<Colocation, Integer> homes = new HashMap<>();
         for (Colocation each : colocations.all()) {
             int home = unique.isEmpty() ? planned.getOrDefault(COLOCATION + each.name(), each.group()) : each.group();
             homes.put(each, home);
             if (home != each.group()) {
-                step.applyAsLong("colocate", each.in(home));
+                version = step.applyAsLong("colocate", each.in(home));
             }
         }
         Map<String, Integer> wanted = new TreeMap<>(groups);
@@ -139,7 +146,6 @@ final class Placement {
             int home = wanted.getOrDefault(nameOf(together.anchors().get(0)), Merges.SURVIVOR);
             together.shares().forEach(share -> wanted.replace(nameOf(share), home));
         }
-        long version = 0;
         for (Map.Entry<String, Integer> place : wanted.entrySet()) {
             String name = place.getKey();
             if (!place.getValue().equals(groups.get(name))

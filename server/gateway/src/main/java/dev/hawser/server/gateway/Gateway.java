@@ -173,7 +173,9 @@ public final class Gateway {
     /** Old copies get what the present ones leave, but some room however full the heap is. */
     private long roomForOldCopies(GatewaySettings settings, Heap heap, MemoryBudget openShares) {
         long mostBytes = settings.oldCopiesBytes();
-        return Math.max(mostBytes / 4, Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes() - openShares.takenBytes()));
+        return Math.max(
+                mostBytes / 4,
+                Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes() - openShares.takenBytes()));
     }
 
     private GatewayReport reportOnHub() {
