@@ -379,6 +379,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Every start leaves 16 MB on the disk](every-start-leaves-a-segment.md) | R10 | crash | fixed |
 | [Forty HTTP requests at once crash a server](forty-http-requests-crash-a-server.md) | none | crash | fixed |
 | [Large commits run a small or full heap out of memory](large-commits-overrun-a-small-heap.md) | none | crash | fixed |
+| [Large ranges of a crowd fill a small heap](large-ranges-of-a-crowd-fill-a-small-heap.md) | none | crash | fixed |
 | [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | fixed |
 | [Lookups beside a slow group crash the gateway](lookups-beside-a-slow-group-crash-the-gateway.md) | none | crash | fixed |
 | [Steady writes over many shares run a gateway out of memory](many-tails-fill-a-gateway.md) | none | crash | fixed |
@@ -403,6 +404,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
+| [A consumer loses its place in a long line](a-consumer-loses-its-place-in-a-long-line.md) | none | hang | fixed |
 | [A burst of clients passes for a failed disk](a-crowd-of-clients-stops-the-replicas-for-good.md) | none | hang | fixed |
 | [A crowd of consumers gets no page for minutes](a-crowd-of-consumers-gets-no-page.md) | none | hang | fixed |
 | [A cut scatters processes over gateways that lack their shares](a-cut-scatters-processes.md) | K11 | hang | fixed |
@@ -551,6 +553,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Behind a load balancer, a restarted gateway got no sessions back](a-restarted-gateway-stays-empty-behind-a-balancer.md) | none | broken promise | fixed |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | fixed |
+| [A restore fails or overfills a group, because of colocations](a-restore-misplaces-colocations.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
