@@ -196,15 +196,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("ThreadPriorityCheck") // Nothing but speed rests on it.
-    public void yieldUntil(BooleanSupplier condition, long mostMicros) {
-        long untilMicros = nowMicros() + mostMicros;
-        while (!condition.getAsBoolean() && nowMicros() < untilMicros) {
-            Thread.yield();
-        }
-    }
-
-    @Override
     public RandomGenerator random() {
         return random;
     }

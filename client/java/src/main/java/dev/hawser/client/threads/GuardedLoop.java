@@ -44,11 +44,6 @@ public final class GuardedLoop implements Loop {
     }
 
     @Override
-    public void yieldUntil(BooleanSupplier condition, long mostMicros) {
-        loop.yieldUntil(condition, mostMicros);
-    }
-
-    @Override
     public RandomGenerator random() {
         return loop.random();
     }

@@ -8,9 +8,6 @@ interface Caller {
     /** Has the body run for an attempt with this number and rank. Among many calls, its thread need not be woken at once. */
     void runAgain(int attempt, long rank, boolean amongMany);
 
-    /** Tells whether the run that was last asked for has ended. */
-    boolean hasRun();
-
     /** Tells whether it still wants an attempt that writes to be sent. If so, it must stay for the verdict. */
     default boolean tryHold() {
         return true;

@@ -38,12 +38,6 @@ public interface Loop extends Executor {
     /** Runs the task once the delay has passed. Any thread may call it. */
     Timer schedule(long delayMicros, Runnable task);
 
-    /**
-     * Offers this loop's core to other threads until the condition holds, or for so long at most. It is for a thread that has just been woken
-     * and will hand something back at once: that may have been put behind this one, and need not wake this one in turn. It may return at any time.
-     */
-    default void yieldUntil(BooleanSupplier condition, long mostMicros) {}
-
     /** Returns randomness for use on this loop only. */
     RandomGenerator random();
 
