@@ -73,25 +73,6 @@ const commitOf = (attempt: SentOf<'submit'>, time: number) => [
   end(time),
 ];
 
-test("a loser on another key of a hot key's share takes its shortcut, and so does the first attempt once losing is usual", async () => {
-  const { hawser, gateway, leader, shares } = await hotYard({}, { berthGroup: 1 });
-  const slots = shares[0]!.map<string>('slots');
-
-  for (let time = 101; time < 108; time++) {
-    const isUsual = time === 107;
-    const call = hawser.tryTransact((tx) => slots.put(tx, 'entry', `${slots.get(tx, 'entry')}!`));
-    await pass(0);
-    const first = isUsual ? leader : gateway;
-    const lost = first.take('submit');
-    await first.say(wire.deniedOn(lost, YARD, putSlot('entry', '').key));
-    expect(leader.takeAll('askTurn')).toHaveLength(isUsual ? 0 : 1);
-    expect(leader.takeAll('askTurnIfDenied')).toHaveLength(isUsual ? 1 : 0);
-    await leader.say(wire.granted({ id: lost.id, number: 1 }));
-    await leader.say(wire.committed(leader.take('submit'), time), end(time));
-    expect(await call).toMatchObject({ status: 'committed' });
-  }
-});
-
 describe('a turn on a hot key', () => {
   /** Has the hint name the successor's server as a follower. */
   const hintWithFollower = () => {

@@ -19,7 +19,6 @@ const BUSY_PATIENCE_TICKS = 2;
 const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
-export type AskTurnIfDenied = Extract<ToGateway, { kind: 'askTurnIfDenied' }>;
 export type ShortcutAnswer = Incoming<
   'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'moved'
 >;
@@ -105,13 +104,6 @@ export class Shortcut {
     this.#awaitingGrant.add(request.id);
     this.#awaitingExcerpt.set(request.id, request);
     if (!this.#fetchOtherShares()) this.onExcerpt();
-  }
-
-  /** Carries the attempt that follows, and the turn that it may lead to. */
-  askIfDenied(request: AskTurnIfDenied): void {
-    this.carried.add(request.id);
-    this.#tellView();
-    this.send(request);
   }
 
   /** Sends the requests that were waiting for the other shares. */

@@ -11,7 +11,7 @@ import type { Bookmark } from '../wire/bookmark.js';
 import { HotKeys, type ShareKey } from './hot-keys.js';
 import {
   type AskTurn,
-  type AskTurnIfDenied,
+ 
   Shortcut,
   type ShortcutAnswer,
   type Surroundings,
@@ -166,30 +166,13 @@ export class Shortcuts implements Surroundings {
   }
 
   #readyFor(key: ShareKey, claims: AskTurn['claims']): Shortcut | undefined {
-    const gateway = this.hotKeys.gatewayOf(key);
-    const shortcut = gateway === undefined ? this.#readyBesideHotKeyIn(key.share) : this.#readyAt(gateway);
+    const shortcut = this.#readyAt(this.hotKeys.gatewayOf(key) ?? '');
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
-  }
-
-  /** The other keys of a hot key's share use its shortcut too, unless their grants would then wait for the process's other shares. */
-  #readyBesideHotKeyIn(share: number): Shortcut | undefined {
-    const hint = this.#byGateway.size === 0 ? undefined : this.hotKeys.all.reverse().find((one) => one.share === share);
-    const shortcut = hint && this.#readyAt(hint.gateway);
-    return shortcut && this.intake.openShares.every((open) => shortcut.shares.includes(open)) ? shortcut : undefined;
   }
 
   #readyAt(gateway: string): Shortcut | undefined {
     const shortcut = this.#byGateway.get(gateway);
     return shortcut?.isReady && !shortcut.isOutdated && this.intake.takesEntriesAhead ? shortcut : undefined;
-  }
-
-  /** Sends the request that goes ahead of an attempt on the shares, and so chooses the way for that attempt and its turn. */
-  askIfDenied(request: AskTurnIfDenied, shares: readonly number[]): void {
-    for (const share of shares) {
-      const shortcut = this.#readyBesideHotKeyIn(share);
-      if (shortcut && shares.every((used) => shortcut.shares.includes(used))) return shortcut.askIfDenied(request);
-    }
-    this.connection.send(request);
   }
 
   /** Sends a message about a transaction the way that its turn was asked for. */

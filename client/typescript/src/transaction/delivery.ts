@@ -112,8 +112,7 @@ export class Delivery {
 
   onAnswer(answer: Answer, mayFindRoomLater = false): void {
     if (this.answer || !this.attempts.onAnswer(answer.kind, answer.attempt)) return;
-    // A turn that was asked for along with the attempt keeps its way.
-    if (answer.kind !== 'denied') this.calls.shortcuts.stopCarrying(answer.id);
+    this.calls.shortcuts.stopCarrying(answer.id);
     if (this.attempts.isOutcomeUnknown || mayFindRoomLater) this.#isDueAgain = true;
     else this.answer = answer;
   }

@@ -96,7 +96,6 @@ export class Turn {
     // A later copy has no request with it.
     if (wasResent || (denial.reason !== 'conflict' && denial.reason !== 'blocked')) this.#ifDenied = 'nothing';
     if (this.#ifDenied === 'asked') this.state = 'asked';
-    else this.calls.shortcuts.stopCarrying(this.id);
   }
 
   onGranted({ turn, rank, limitMicros }: Incoming<'turnGranted'>): void {
@@ -146,7 +145,7 @@ export class Turn {
     if (isLikelyToLose && message.length <= MAX_BYTES_TO_ASK_WITH) {
       this.#ifDenied = 'asked';
       this.#measure(runMs);
-      this.calls.shortcuts.askIfDenied({ kind: 'askTurnIfDenied', ...this.#nextRequest() }, shares);
+      this.calls.connection.send({ kind: 'askTurnIfDenied', ...this.#nextRequest() });
     }
   }
 

@@ -100,44 +100,6 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void aLoserOnAnotherKeyOfTheShareTakesTheShortcutAndSoDoesTheFirstAttemptOnceLosingIsUsual() {
-        gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
-        loop.passMillis(600);
-
-        for (int time = 101; time < 108; time++) {
-            boolean isUsual = time == 107;
-            var call = rewriteEntry();
-            ScriptedGateway first = isUsual ? leader : gateway;
-            Attempt lost = first.take(ToGateway.Submit.class).attempt();
-            first.send(deniedOnEntry(lost));
-            assertThat(leader.takeAll(ToGateway.AskTurn.class)).hasSize(isUsual ? 0 : 1);
-            assertThat(leader.takeAll(ToGateway.AskTurnIfDenied.class)).hasSize(isUsual ? 1 : 0);
-            leader.send(new ToProcess.TurnGranted(lost.id(), 1, 7, 1_000_000));
-            Attempt rerun = leader.take(ToGateway.Submit.class).attempt();
-            leader.send(new ToProcess.Committed(rerun.id(), rerun.number(), time), end(time));
-            assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
-        }
-    }
-
-    @Test
-    void notSoIfItsGrantWouldWaitForAShareOfAnotherGroup() {
-        rewriteEntry();
-
-        gateway.send(deniedOnEntry(submitted()));
-
-        askedOf(gateway);
-    }
-
-    private CompletableFuture<? extends Outcome<?>> rewriteEntry() {
-        return client.runAsync(tx -> write(tx, "yard", "entry", read(tx, "yard", "entry") + "!"));
-    }
-
-    private static ToProcess deniedOnEntry(Attempt lost) {
-        return new ToProcess.Denied(
-                lost.id(), lost.number(), 7, new Denial(Denial.Reason.CONFLICT, YARD, Key.of("entry")));
-    }
-
-    @Test
     void anAttemptFollowsTheBookmarkThatAFollowerHasBrought() {
         var follower = new ScriptedGateway(loop);
         gateway.others.put("follower:1", follower);

@@ -42,16 +42,6 @@ final class HotKeyHints {
         return hint == null ? null : hint.gateway;
     }
 
-    /** Returns the same for the share's key that was called hot last, or null if it has none. */
-    @Nullable
-    String gatewayOf(int share) {
-        String latest = null;
-        for (var hint : hints.entrySet()) {
-            latest = hint.getKey().share == share ? hint.getValue().gateway : latest;
-        }
-        return latest;
-    }
-
     /** Returns the gateways on the servers that follow the hot keys' leader. */
     List<String> followers() {
         return hints.isEmpty() ? List.of() : followers;

@@ -14,9 +14,6 @@
  * leader's grant comes early and names a view. The followers send a frame with each commit to whoever is next, and the first
  * frame that reaches that view begins the turn (journal/decisions/store/three-hops.md).
  *
- * <p>Where attempts in a hot key's share often lose, those go by its shortcut too, and so do their turns. A loser then holds its keys for two
- * hops, and not for four or five (journal/decisions/client/entries-by-shortcut.md).
- *
  * <p>With several groups, a holder's other shares still come from its gateway. Just before it asks for the turn, and
  * again when it hears that it is next, the process fetches an <b>excerpt</b> of them: each share's entries as far as
  * that share is closed. Entries up to a closed time are the same from any source, so the view is simply the lowest time
