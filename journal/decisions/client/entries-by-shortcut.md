@@ -33,7 +33,7 @@ The header has 100 of those tickets. We had expected the second row to be the cu
 
 ## What it costs, and what is left
 
-Through the gateways and with stalls, going without a ticket left the entries at a mean of 24.9 ms, and a p99 of 125 for 129. It did not count in the run on 46 machines, where the queues never emptied.
+Through the gateways and with stalls, going without a ticket left the entries at a mean of 24.9 ms, and a p99 of 125 for 129. It was not switched on the 46 machines. There the queues never emptied, and most edits still took a ticket.
 
 A turn costs the leader as much as it did. There are fewer while the queues are short, but in a backlog every edit still takes one. With stalls five times as frequent, the entries' p99 was over 500 ms with and without the last change, and the header fell seconds behind.
 
