@@ -9,14 +9,7 @@ import type { ToGateway } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Bookmark } from '../wire/bookmark.js';
 import { HotKeys, type ShareKey } from './hot-keys.js';
-import {
-  type AskTurn,
- 
-  Shortcut,
-  type ShortcutAnswer,
-  type Surroundings,
-  TICK_MS,
-} from './shortcut.js';
+import { type AskTurn, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
 
 const MAX_SHORTCUTS = 3;
 const MAX_FOLLOWERS = 2;

@@ -1,7 +1,6 @@
 package dev.hawser.kernel.runtime;
 
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
