@@ -2,14 +2,18 @@ package dev.hawser.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Outcome;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
+import dev.hawser.client.raw.InsideBody;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +78,37 @@ class WriteOrderTest extends ClientStory {
         assertThat(sent()).containsExactly("first");
         commitAll();
         assertThat(sent()).containsExactly("second");
+    }
+
+    @Test
+    void aQuickRerunThatHasWaitedForAThreadKeepsItsPlace() {
+        Runnable rerun = startAndLose(() -> loop.passMillis(60)).rerun();
+        start("slot", "second");
+
+        loop.passMillis(400);
+        rerun.run();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aSlowRerunGivesItUp() {
+        Runnable rerun = startAndLose(() -> loop.passMillis(400)).rerun();
+        start("slot", "second");
+
+        rerun.run();
+
+        assertThat(sent()).startsWith("second");
+    }
+
+    @Test
+    void theWaitForAThreadIsNotBlamedOnTheBody() {
+        Loser loser = startAndLose(() -> passAnsweringProbes(600));
+
+        passAnsweringProbes(9_500);
+        loser.rerun().run();
+
+        assertThat(done(loser.outcome()).toString()).doesNotContain("Its body took");
     }
 
     @Test
@@ -148,6 +183,38 @@ class WriteOrderTest extends ClientStory {
         gateway.send(entry(YARD, ++time, foreign(1), doubt(foreign(1), "slot")), end(time));
         var unused = client.runAsync(
                 TransactionOptions.labelled("first"), tx -> write(tx, "yard", key, read(tx, "yard", "slot")));
+    }
+
+    private record Loser(CompletableFuture<Outcome<Integer>> outcome, Runnable rerun) {}
+
+    /** Starts a call that loses once, and whose second run is then left with the executor. */
+    private Loser startAndLose(Runnable inSecondRun) {
+        var runs = new AtomicInteger();
+        var outcome = client.transactAsync(TransactionOptions.labelled("first"), tx -> {
+            write(tx, "yard", "slot", read(tx, "yard", "other"));
+            if (runs.incrementAndGet() == 2) {
+                // The test plays the loop, also on a thread that is inside a body.
+                boolean wasInside = InsideBody.set(false);
+                inSecondRun.run();
+                InsideBody.set(wasInside);
+            }
+            return runs.get();
+        });
+        Attempt lost = submitted();
+        gateway.send(new ToProcess.Denied(lost.id(), 1, 7, Denial.of(Denial.Reason.MOVED)));
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        int request = gateway.take(ToGateway.AskTurn.class).turn();
+        gateway.send(new ToProcess.TurnGranted(lost.id(), request, 7, 1_000_000));
+        executor = loop;
+        return new Loser(outcome, bodies.get(0));
+    }
+
+    private void passAnsweringProbes(int millis) {
+        for (int passed = 0; passed < millis; passed += 100) {
+            loop.passMillis(100);
+            gateway.send(new ToProcess.FrameEnd(++time, gateway.lastProbe));
+        }
     }
 
     private void endDoubt() {

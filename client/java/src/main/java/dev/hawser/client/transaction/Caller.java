@@ -5,6 +5,9 @@ interface Caller {
     /** Returns how many runs of the body have begun. */
     int runs();
 
+    /** Returns how long the run that was last asked for has spent in the body. The waits for a thread and for the loop do not count. */
+    long inBodyMicros(long nowMicros);
+
     /** Has the body run for an attempt with this number and rank. Among many calls, its thread need not be woken at once. */
     void runAgain(int attempt, long rank, boolean amongMany);
 

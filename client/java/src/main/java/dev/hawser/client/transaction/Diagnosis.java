@@ -227,8 +227,7 @@ final class Diagnosis {
     /** Says where the time went. Other transactions are blamed only if the body, the link and the view are not. */
     Ending outOfTime(Stage stage) {
         long allowedMicros = call.timing.allowedMicros;
-        boolean isInBody = stage == Stage.RUNNING && call.timing.isInBody(call.runs());
-        long bodyMicros = call.timing.bodyMicros() + (isInBody ? call.timing.inStageMicros(calls.loop.nowMicros()) : 0);
+        long bodyMicros = call.timing.bodyMicros() + call.inBodyMicros(calls.loop.nowMicros());
         Connection connection = calls.connection;
         View view = calls.views.latest();
         long roundTripMicros = connection.probes().roundTripMicros();

@@ -142,11 +142,6 @@ final class Timing {
         calls.admission.onRun(tookMicros);
     }
 
-    /** Tells whether a run is under way, given how many have begun. */
-    boolean isInBody(int runs) {
-        return runs > runsEnded;
-    }
-
     /** Returns how long the runs that have ended spent in the body. */
     long bodyMicros() {
         return bodyMicros;
