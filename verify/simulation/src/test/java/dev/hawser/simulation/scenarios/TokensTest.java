@@ -74,8 +74,6 @@ class TokensTest {
         gateway.secure((token, answer) -> answer.accept(bearer));
         gateway.start();
         story.cluster.awaitReady();
-        // Until then the gateway would serve no token while it fetches each of the changes below.
-        story.passMillis(1_500);
         SimulatedClient office =
                 story.cluster.connect(story.cluster.newClient(0, List.of(story.gateway())), List.of(SHARE));
         var index = new IndexDefinition("numbers", SHARE, "slots", "number", false);

@@ -34,6 +34,7 @@ final class Connection implements Link.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
+    private static final int LOOKS_PER_TICK = 10;
     private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
     private static final Problem AHEAD_OF_THE_CLUSTER = new Problem(
             Code.TRY_ELSEWHERE,
@@ -172,14 +173,23 @@ final class Connection implements Link.Listener {
             session.take(message, bytes);
         } else if (!greeted && message instanceof Hello hello) {
             greeted = true;
-            greet(hello);
+            greet(hello, LOOKS_PER_TICK);
         } else {
             throw new MalformedException(ONLY_A_HELLO);
         }
     }
 
-    private void greet(Hello hello) {
+    /** A gateway that is behind mostly lacks one round trip's news, so the hello waits for that, up to a tick. */
+    private void greet(Hello hello, int looksLeft) {
+        if (closed) {
+            return;
+        }
         Problem problem = problemWith(hello);
+        if (Reception.BEHIND.equals(problem) && looksLeft > 0) {
+            Routes routes = services.routes();
+            routes.loop().schedule(routes.silence().tickMicros() / LOOKS_PER_TICK, () -> greet(hello, looksLeft - 1));
+            return;
+        }
         entered = problem == null && services.reception().tryEnter();
         if (!entered) {
             dismiss(problem != null ? problem : Reception.FULL);
