@@ -225,6 +225,22 @@ class HotKeyBacklogTest {
     }
 
     @Test
+    void aBurstThatNeedsNearlyAWholeDeadlineLosesFewCallsAndNoneRunsOutOfTime() {
+        story.cluster.network().setWeather(USUAL);
+        offer(15);
+
+        List<Call> calls = offer(1, 30);
+        calls.addAll(offer(10));
+        story.passMillis(10_000);
+
+        assertThat(calls)
+                .filteredOn(call -> !call.hasCommitted())
+                .hasSizeLessThan(calls.size() / 100)
+                .allMatch(call ->
+                        call.outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
+    }
+
+    @Test
     void writersWithOneCallEachAreRefusedNothingAfterAnOutageHoweverLongTheirQueue() {
         takeTheStoresAway();
         story.passMillis(500);
