@@ -23,4 +23,4 @@
 
 The old burst is back, as `HotKeyBacklogTest.aBurstThatNeedsNearlyAWholeDeadline…`. Under one call in a hundred may be refused, and none may run out of time. The manual no longer says that every burst only costs time. The uneven callers have no test.
 
-`LimiterTest` and `ContentionLimitTest` only follow a renamed class, and are as strict.
+`LimiterTest` and `ContentionLimitTest` follow a renamed class, and are as strict.
