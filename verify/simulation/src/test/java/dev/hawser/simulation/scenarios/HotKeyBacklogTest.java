@@ -236,8 +236,8 @@ class HotKeyBacklogTest {
         assertThat(calls)
                 .filteredOn(call -> !call.hasCommitted())
                 .hasSizeLessThan(calls.size() / 100)
-                .allMatch(call ->
-                        call.outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.OVERLOADED);
+                .allMatch(call -> call.outcome instanceof Outcome.Refused<?> refused
+                        && refused.reason() == RefusalReason.OVERLOADED);
     }
 
     @Test
