@@ -578,6 +578,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
 | [A transaction on many busy keys of an unopened share starved](a-transaction-loses-once-for-each-unopened-key.md) | a tester | broken promise | partly fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
+| [A run that had waited for a thread or for the loop counted as a slow body](a-wait-for-a-thread-counts-as-a-slow-body.md) | none | broken promise | fixed |
 | [A deletion that waits stops every `find` on a healthy group's index](a-waiting-delete-stops-every-find.md) | none | broken promise | fixed |
 | [A TypeScript watcher hears of a closed share, just after another was deleted](a-watcher-hears-of-a-closed-share.md) | none | broken promise | fixed |
 | [A number that is widened to a decimal is joined as text, in TypeScript](a-widened-number-in-typescript.md) | C16 | broken promise | fixed |
