@@ -10,6 +10,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** Calls on their way to the loop [count as queued](../decisions/client/refusing-by-the-queue.md#where-an-overload-loses-its-capacity), and a call that waits for long drops its snapshot.
 
+An overload still keeps only half of the capacity in that benchmark, for causes that are not yet traced.
+
 **Cost.** A call that reads and writes runs again if it has waited for half a second to be sent.
 
 **Test.** `OverloadTest.noFurtherBodiesRunWhileTheLoopIsFarBehindWithThoseThatHave`.

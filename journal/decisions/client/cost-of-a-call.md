@@ -39,4 +39,4 @@ In the same turns, a build that gives no call a place in the [order](order-of-wr
 
 ## What stands in the way
 
-The goal is missed by half. Under `moves` the servers took about 45 µs for a move, where the goal is 17, and `gateway.commits` is 2 of those. The loop is within twice of its roofline, and the lane's larger half is its hub and frames.
+The goal is missed by half. One run of `storm --computed` made 61,900 a second, of 100,000. Under `moves` the servers took about 45 µs for a move, where the goal is 17, and `gateway.commits` is 2 of those. The loop is within twice of its roofline, and the lane's larger half is its hub and frames.

@@ -70,6 +70,20 @@ Other processes keep 120 ms, since on many machines an ordinary commit takes lon
 
 **3. The compiler** takes up to a core in each driver for as long as a first overload lasts. That is left.
 
+## The result, and what is left
+
+**The goal of 95% is missed.** These are single runs on 32 cores. The last one's host withheld a ninth of its processor time.
+
+| | Capacity, a second | Offered | Commits | Normal after, s | Stale view; too late |
+|---|---|---|---|---|---|
+| The rule, and cheap sweeps | 35,800 | 49,800 | 38% | 15.7 | 191,000; 94,000 |
+| And less delay, with probes | 35,500 | 51,700 | 37% | 18.7 | 173,000; 118,000 |
+| And no flood | 34,600 | 68,100 | **50%** | 6.8 | 38,000; 650 |
+
+That run had no probes. The small one after the last fix still had 60,000 calls queued, a collector on half a core, and loops that spent a third of their time on staging and folding changes. So the next suspects are the queue's memory, which is about 1.3 KB a call in some thirty objects, and the hot share's lines, which are not cut while their process has a backlog. Their calls end as conflicts at their deadlines, 22,000 times in the last run.
+
+`peak --scale 0.02 --rate 7 --writers 8 --gateways 1 --fault freeze-server`, with all processes on four busy cores, made 8,400 commits a second and failed no call. Ordinary calls were normal after 1.7 s. That is one run, and has no control.
+
 ## A slow gateway
 
 New calls waited once a probe was half a second overdue. In `BusyGatewayTest` the onset of an overload then made views 4.2 to 5.1 s old, against a limit of 5, so an unrelated change of timing failed it. At a quarter of a second they are 3.2 s old with each seed.
