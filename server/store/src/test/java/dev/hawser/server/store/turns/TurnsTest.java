@@ -348,6 +348,20 @@ class TurnsTest {
     }
 
     @Test
+    void aNewLeadersFirstHolderDelaysTheNextOnlyByItsLeaseAndATick() {
+        Attempt stalled = increment();
+        Attempt waiter = increment();
+        queue(stalled);
+        queue(waiter);
+
+        passTime(LEASE_MICROS + Silence.SHIPPED.tickMicros() - 1);
+        assertThat(granted).containsExactly(stalled.id());
+        passTime(1);
+
+        assertThat(granted).containsExactly(stalled.id(), waiter.id());
+    }
+
+    @Test
     void leasesGrowWhenManyHoldersInARowAreLateButHardlyForOne() {
         useTurns(30, Micros.ofMillis(2));
         useTurns(1, LIMIT_MICROS);
