@@ -48,8 +48,9 @@ class RequestsAheadOfTheLeaderTest {
     private final Scenario story =
             new Scenario(Shapes.of(Shape.plain(3, 3, 1).withGatewaysOnStores(), 1, 500, Shapes.alwaysCrowded()));
     private final SimulatedServer leader = story.leaderOf("share0");
-    private final List<SimulatedServer> followers =
-            story.cluster.stores().stream().filter(store -> !store.equals(leader)).toList();
+    private final List<SimulatedServer> followers = story.cluster.stores().stream()
+            .filter(store -> !store.equals(leader))
+            .toList();
     private final List<Runnable> heldBack = new ArrayList<>();
 
     static Stream<Arguments> everyCase() {
@@ -87,8 +88,11 @@ class RequestsAheadOfTheLeaderTest {
         HawserClient far = remote.hawser();
         Map<String, CompletableFuture<Boolean>> finds = new TreeMap<>();
         finds.put("read", near.transactAsync(tx -> open.get(tx, "slot")).thenApply(done -> saw(done, time)));
-        finds.put("read-unopened", far.transactAsync(tx -> unopened.get(tx, "slot")).thenApply(done -> saw(done, time)));
-        finds.put("read-another", near.transactAsync(tx -> open.get(tx, "never")).thenApply(done -> timeOf(done) > time));
+        finds.put(
+                "read-unopened",
+                far.transactAsync(tx -> unopened.get(tx, "slot")).thenApply(done -> saw(done, time)));
+        finds.put(
+                "read-another", near.transactAsync(tx -> open.get(tx, "never")).thenApply(done -> timeOf(done) > time));
         finds.put(
                 "read-after-token",
                 near.transactAsync(TransactionOptions.DEFAULT.after(time), tx -> open.get(tx, "slot"))
@@ -117,9 +121,10 @@ class RequestsAheadOfTheLeaderTest {
                 far.resolveAsync(id).thenApply(found -> found instanceof Resolution.Committed it && it.time() == time));
         finds.put(
                 "open",
-                opener.open(List.of("share0")).thenApply(shares -> MOVED.equals(shares.get(0)
-                        .map("slots", Box.class)
-                        .get(opener.hawser().snapshot(), "slot"))));
+                opener.open(List.of("share0"))
+                        .thenApply(shares -> MOVED.equals(shares.get(0)
+                                .map("slots", Box.class)
+                                .get(opener.hawser().snapshot(), "slot"))));
         finds.put("present", far.feeds().present("*", 0).thenApply(present -> present.latest() >= time));
         story.passMillis(15);
 
