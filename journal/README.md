@@ -202,10 +202,10 @@ The network, HTTP, security, placement, recovery and the JVM.
 | [twins](decisions/host/twins.md) | How is a second server with one id told from a restart? | current |
 | [seeing-a-slow-server](decisions/host/seeing-a-slow-server.md) | How do probes, `status` and alerts notice a server that answers but does not keep up? | current |
 | [slow-leaders](decisions/host/slow-leaders.md) | What is done about a server that is up, but slow? | current |
-| [best-leader](decisions/host/best-leader.md) | Which store should lead? | current |
+| [best-leader](decisions/host/best-leader.md) | Which store should lead? | partly replaced |
 | [shadow-leaders](decisions/host/shadow-leaders.md) | How does a follower keep a leader's code compiled? | current |
 | [stalling-leaders](decisions/host/stalling-leaders.md) | How is a starved leader told from a busy one? | current |
-| [new-leaders](decisions/host/new-leaders.md) | Why does a change of leader cost seconds, and when is it worth that? | current |
+| [new-leaders](decisions/host/new-leaders.md) | Why does a change of leader cost seconds, and when is it worth that? | partly replaced |
 | [handing-over](decisions/host/handing-over.md) | Why did a planned restart stall commits for as long as a crash? | current |
 | [returning-servers](decisions/host/returning-servers.md) | Why did a server's return cost more than its loss? | current |
 | [failover](decisions/host/failover.md) | How short can the stall be when a server dies or restarts? | current |

@@ -1,6 +1,6 @@
 # A shortcut for turns
 
-**Status: current.** [handoff](../store/handoff.md) and [one-group-handoff](../store/one-group-handoff.md) build on it.
+**Status: current.** [handoff](../store/handoff.md), [one-group-handoff](../store/one-group-handoff.md) and [three-hops](../store/three-hops.md) build on it.
 
 ## The problem
 

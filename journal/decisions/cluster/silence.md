@@ -1,6 +1,6 @@
 # One table and one timeline for silence
 
-**Status: current.**
+**Status: current.** Servers that are only gateways now [hear of each other through a store](who-watches-whom.md).
 
 **The problem.** A review found seven places on the servers that each judged whether a peer had fallen silent: `Hub`, `GroupProgress`, `Routes`, `Leaders`, `Liveness`, `Bypasses` and the mesh's `Outbound`.
 Their thresholds of 0.4, 0.8, 1, 1.5 and 2 s had to stay in order with each other and with the client's, and nothing said so. [cut-off-gateways](../gateway/cut-off-gateways.md) tells what it costs when two of them act in the wrong order.

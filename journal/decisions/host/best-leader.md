@@ -1,6 +1,6 @@
 # The lead goes to the best store
 
-**Status: current, but for the means of round trips, which [stalling-leaders](stalling-leaders.md) has replaced.**
+**Status: partly replaced.** The means of round trips gave way to [stalling-leaders](stalling-leaders.md).
 
 ## The problem
 

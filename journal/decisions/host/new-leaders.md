@@ -1,6 +1,6 @@
 # New leaders, and starved followers
 
-**Status: current, but [a shadow](shadow-leaders.md) now does what the rehearsal was to do.**
+**Status: partly replaced.** [A shadow](shadow-leaders.md) now does what the rehearsal was to do.
 
 ## A change of leader cost seven seconds
 

@@ -1,6 +1,6 @@
 # What is left of a handoff with one group?
 
-**Status: current.** [one-log-turns](one-log-turns.md) has later figures.
+**Status: current.** [one-log-turns](one-log-turns.md) has later figures, and [three-hops](three-hops.md) saves one more hop.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Turns on one log
 
-**Status: current.**
+**Status: current.** [three-hops](three-hops.md), [late-holders](late-holders.md) and [entries-by-shortcut](../client/entries-by-shortcut.md) go on from it.
 
 ## The problem
 

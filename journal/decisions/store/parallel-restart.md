@@ -22,7 +22,7 @@ The data's part is about 6 core-seconds, or 1 s on six cores. But the first 2.5 
 
 | Change | Gain by itself |
 |---|---|
-| **Helpers load the shares** (`ParallelLoad`), while one thread reads and checks the blocks. The state is installed, and the replica votes, only when all are in | From listening to the election: 1.2; 1.2; 0.9 s became 0.8; 0.5; 0.7, on six quiet cores with 534 MB. It takes about 0.5 core-seconds more |
+| **Helper threads load the shares** (`ParallelLoad`), while one thread reads and checks the blocks. The state is installed, and the replica votes, only when all are in | From listening to the election: 1.2; 1.2; 0.9 s became 0.8; 0.5; 0.7, on six quiet cores with 534 MB. It takes about 0.5 core-seconds more |
 | **The group's thread finds each helper's entries** in a replay. Each helper had parsed all commits, and sorted all shares for each forgetting of deletes | The helpers took 5.1; 5.0; 4.6 core-seconds for 6.2; 5.4; 5.4, with the loading. The group's thread took 0.15 more |
 | The log is read into buffers that are used again | Two thirds of that step's garbage. Its time was not measured apart |
 | No checkpoint starts during the first half minute or so, unless the log is as large as the last | Not measured |

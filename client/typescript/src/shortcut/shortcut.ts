@@ -48,8 +48,8 @@ export interface Surroundings {
 }
 
 /**
- * A second session, with the gateway on a leader's server, for the process's shares in a hot share's group. It gets only the frames that
- * its own turns and commits wait for, so it is silent while it carries no transaction. It carries one from the request for its turn
+ * A second session, with the gateway on a replica's server, for the process's shares in a hot share's group. It gets only the frames that
+ * its own turns and commits wait for, so it is silent while none does. One to the leader carries a transaction from the request for its turn
  * until that turn or its attempt is over.
  *
  * A turn needs a view of all the open shares, and the others come from the main session. So that nobody waits for those, the process

@@ -19,10 +19,10 @@ const NEW_LEADER_MS = 1000;
 const REST_MS = 2000;
 
 /**
- * Where a process that contends for a hot object may open a second connection, to the server that leads the object's share:
+ * Where a process that contends for a hot object may open further connections, to the servers of the object's replicas:
  *
- * - `toAnyGateway`: to whichever address that server advertises. The main session, too, goes to other gateways if the given ones fail.
- * - `toGivenGateways`: only if that is one of the addresses that `connect` was given.
+ * - `toAnyGateway`: to whichever addresses those advertise. The main session, too, goes to other gateways if the given ones fail.
+ * - `toGivenGateways`: only to those whose addresses `connect` was given.
  * - `never`: nowhere. Nor does it ask for a turn on a hot object before it has lost on it.
  */
 export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';

@@ -71,12 +71,12 @@ public final class HawserBuilder {
     }
 
     /**
-     * Keeps to one connection. By default, a process that contends for a hot object opens a second, to the server that
-     * leads the object's share, which shortens the wait for everybody who queues for it.
+     * Keeps to one connection. By default, a process that contends for a hot object opens further ones, to the servers
+     * of the object's replicas, which shortens the wait for everybody who queues for it.
      */
     public HawserBuilder withoutShortcuts() {
         // Off by default, as a hot object is slower without shortcuts: in one noisy run its commits took 16.5 ms at the
-        // median, against 11.1 (journal/decisions/client/shortcut.md). It saves a connection and the entries that
+        // median, against 11.1 (journal/decisions/client/shortcut.md). It saves those connections and the entries that
         // arrive twice; that gain was not measured on real servers. Turn it on if a process may have only one
         // connection.
         this.takesShortcuts = false;
@@ -116,8 +116,7 @@ public final class HawserBuilder {
     }
 
     /**
-     * Sets where the bodies of asynchronous transactions run, where futures complete, and where busy shares' copies are
-     * compacted, which takes a few milliseconds at a time. The default is a pool of the library's own, with a
+     * Sets where the bodies of asynchronous transactions run, and where futures complete. The default is a pool of the library's own, with a
      * thread for each core and more in place of those that block. Do not share one of your own with watchers that may block. {@code
      * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief. A transaction that
      * still waits for the executor a second after its deadline is ended on a thread of the library's.
