@@ -32,6 +32,10 @@ public final class Endpoint implements AutoCloseable {
     private boolean closed;
 
     public Endpoint(int id, Map<String, String> settings) {
+        this(id, settings, Duration.ofSeconds(2));
+    }
+
+    public Endpoint(int id, Map<String, String> settings, Duration patience) {
         var all = new HashMap<>(Map.of("id", "" + id, "data", "unused", "listen", freeAddress()));
         all.putAll(settings);
         config = ServerConfig.load(null, all);
@@ -45,7 +49,7 @@ public final class Endpoint implements AutoCloseable {
         port = new Port(
                 config,
                 loops.get(0),
-                new Port.Services(mesh, lanes, tls, false, Duration.ofSeconds(2), () -> Long.MAX_VALUE));
+                new Port.Services(mesh, lanes, tls, false, patience, () -> Long.MAX_VALUE));
     }
 
     public String address() {

@@ -18,6 +18,7 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,12 @@ import org.junit.jupiter.api.Timeout;
 /** Each hostile connection must be closed, while a polite one on the same port is still served afterwards. */
 @Timeout(60)
 class PortTest {
-    private final Endpoint server = new Endpoint(1, Map.of("limits.connections", "4"));
+    /** It outlasts each test, so that a slow start closes no connection, and a timeout cannot stand in for a refusal. */
+    private static final Duration PATIENCE = Duration.ofMinutes(5);
+
+    private static final int CLOSED = -1;
+
+    private final Endpoint server = new Endpoint(1, Map.of("limits.connections", "4"), PATIENCE);
     private final Socket polite = greeted();
 
     PortTest() throws IOException {}
@@ -108,8 +114,10 @@ class PortTest {
 
     @Test
     void silenceAndDripsTimeOut() throws Exception {
-        try (Socket silent = server.connect();
-                Socket dripping = greeted()) {
+        try (var impatient = new Endpoint(2, Map.of(), Duration.ofSeconds(2));
+                Socket idle = greeted(impatient);
+                Socket silent = impatient.connect();
+                Socket dripping = greeted(impatient)) {
             out(dripping).writeInt(NettyLink.MAX_MESSAGE_BYTES);
             assertThatThrownBy(() -> {
                         while (true) {
@@ -119,6 +127,7 @@ class PortTest {
                     })
                     .isInstanceOf(SocketException.class);
             assertThat(lastWords(silent)).isEmpty();
+            assertEchoes(idle, new byte[3_000_000]);
         }
     }
 
@@ -152,7 +161,7 @@ class PortTest {
 
     @Test
     void aServerThatIsOnlyAStoreSaysSo() throws IOException {
-        try (var store = new Endpoint(2, Map.of("roles", "store"));
+        try (var store = new Endpoint(2, Map.of("roles", "store"), PATIENCE);
                 Socket socket = store.connect()) {
             out(socket).writeInt(Preamble.CLIENT.magic());
             assertThat(lastWords(socket)).contains("not a gateway");
@@ -225,11 +234,26 @@ class PortTest {
                         }
                         return WebSocket.Listener.super.onBinary(socket, part, last);
                     }
+
+                    @Override
+                    public CompletionStage<?> onClose(WebSocket socket, int status, String reason) {
+                        sizes.add(CLOSED);
+                        return WebSocket.Listener.super.onClose(socket, status, reason);
+                    }
+
+                    @Override
+                    public void onError(WebSocket socket, Throwable failure) {
+                        sizes.add(CLOSED);
+                    }
                 });
     }
 
     private Socket greeted() throws IOException {
-        Socket socket = server.connect();
+        return greeted(server);
+    }
+
+    private static Socket greeted(Endpoint endpoint) throws IOException {
+        Socket socket = endpoint.connect();
         out(socket).writeInt(Preamble.CLIENT.magic());
         assertEchoes(socket, new byte[] {1, 2, 3});
         return socket;
