@@ -47,9 +47,7 @@ public final class Endpoint implements AutoCloseable {
         loops.subList(1, 3).forEach(mesh::addLoop);
         var lanes = new Lanes(config.gateway() ? loops.subList(1, 3) : List.of(), (lane, link) -> new Echo(link));
         port = new Port(
-                config,
-                loops.get(0),
-                new Port.Services(mesh, lanes, tls, false, patience, () -> Long.MAX_VALUE));
+                config, loops.get(0), new Port.Services(mesh, lanes, tls, false, patience, () -> Long.MAX_VALUE));
     }
 
     public String address() {
