@@ -25,7 +25,8 @@ A deposed leader always was behind, so each answer that must be the latest alrea
 
 - **`RequestsAheadOfTheLeaderTest`** has one follower confirm a commit that no other replica has applied. Twelve kinds of request then begin, at each of the three servers, and the leader catches up, or it dies, or that follower does. All found the commit. The test fails for the old bug, and if `fetch` or `find` does not wait for a batch.
 - **No fault of the simulation held that window open.** Harsh seeds now have one, in which acknowledgements come 2 to 80 ms late.
-- We ran 387 seeds with that fault on throughout, three replicas, nearly always one crowded group, and shadows that play from five commits a second. Half were harsh, and all passed. With the old bug put back, 3 of the first 10 failed. Another 235 ordinary and harsh seeds passed too.
+- We ran 690 seeds with that fault on throughout, three replicas, nearly always one crowded group, and shadows that play from five commits a second. Nearly half were harsh, and all passed. With the old bug put back, 3 of the first 10 failed. Another 295 ordinary and harsh seeds passed too.
+- Seed 84 had failed once before that bug's fix, on a build that we could not make again: it passes at the fix's parent and at eight other commits. It had three replicas and one crowded group, and a reader whose time was its snapshot's and equalled a confirmed commit's. So we take it for the same bug.
 
 ## What else held
 
