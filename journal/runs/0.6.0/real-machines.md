@@ -82,3 +82,16 @@ We had guessed that the waits of the handoff would be the largest part. On slowe
 ### The question
 
 Followers now count the majority, a handoff takes three hops, followers keep warm, overload has one rule, and the 16% are gone. One machine's leader is never the limit, so it cannot say whether the queue there has cleared, or what limits the port next.
+
+### The answer
+
+**It had not cleared.** The leader's thread ran for 74% of the time and awaited a core for 17%, at 12 µs a commit. The hot classes, which are 3% of the calls, took about 37% of it, and more the longer their queues were.
+
+This is one run of `38c9b071f` for 60 s, with stamps that took a sixth of a core on each follower. The hosts withheld 8 to 21% of the stores' time, and 47% of one driver's. The idle floor's queue had a p99 of 108 ms, so the run counts neither way, and we gave the machines back after 21 core-hours.
+It made 59,353 commits a second, and 36,085 calls failed. The ordinary p50 was 90 ms, and the handoff 25 ms, against the prototype's 5.3. Each store wrote 62 to 65 MB/s.
+
+## The third visit
+
+### The question
+
+The leader's sockets have left its thread, first losers get no ticket, and gateways fold beside their lanes. What does a commit now cost the leader's thread on slow cores, what does each change gain by itself where a wake-up is dear, and does the port come through a frozen leader?
