@@ -95,3 +95,9 @@ It made 59,353 commits a second, and 36,085 calls failed. The ordinary p50 was 9
 ### The question
 
 The leader's sockets have left its thread, first losers get no ticket, and gateways fold beside their lanes. What does a commit now cost the leader's thread on slow cores, what does each change gain by itself where a wake-up is dear, and does the port come through a frozen leader?
+
+## The fourth visit
+
+### The question
+
+A saturated leader's thread awaits a core for a third of its time, while a core or more is idle. On one machine an idle core is found at once. Do priorities, or a core of its own, give it that time back? And do processes now stay with their gateways?
