@@ -491,7 +491,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process with a deep queue ran its bodies, and committed almost none](a-deep-queue-commits-nothing.md) | none | broken promise | fixed |
 | [A blind write that the leader denied could starve](a-denied-blind-write-starves.md) | 61 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
-| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | fixed |
+| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | open, without a test |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A forgotten tab cannot show a presence that nests a record](a-forgotten-tab-loses-its-presence.md) | none | broken promise | fixed |

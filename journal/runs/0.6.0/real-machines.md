@@ -1,5 +1,7 @@
 # The port on 46 machines
 
+A *visit* is one set of rented machines, whose hosts differ from the last set's. [The last table](#where-the-time-goes-now) is the current one.
+
 ## The first visit
 
 ### The question
@@ -8,9 +10,9 @@ One machine with 32 cores holds a quarter of the port, and has a p99 of 30 ms th
 
 ### The answer
 
-**The leader's thread is the limit, and everything queues on it.** It ran for 70% of the time and awaited a core for 22% more. Release 0.5.0 only just carried the load, and the code of that morning, `1c8934f40`, carried three quarters of it. No run had a violation.
+**The leader's thread is the limit, and everything queues on it.** It ran for 70% of the time and awaited a core for 22% more. Release 0.5.0 only just carried the load, and 0.6.0 with its first fixes, `1c8934f40`, carried three quarters of it. No run had a violation.
 
-There were 6 stores of 6 cores, 20 gateways of 3 and 20 drivers of 4, all virtual, with AMD EPYC processors and TLS. They were slower than those of the last round. Each run is one short one, with 45 s of warm-up, and heaps of 12 GB and 6 GB unless stated. A profiler was attached for 12 s of the two runs of 45 s. The visit cost 96 core-hours.
+There were 6 stores of 6 cores, 20 gateways of 3 and 20 drivers of 4, all virtual, with AMD EPYC processors and TLS. They were slower than those on which 0.5.0 had first been measured. Each run is one short one, with 45 s of warm-up, and heaps of 12 GB and 6 GB unless stated. A profiler was attached for 12 s of the two runs of 45 s. The visit cost 96 core-hours.
 
 | In order; times in ms | Commits a second | Ordinary p50; p99 | The header's p99 | Handoff | Floor, loaded; idle | Failed calls |
 |---|---|---|---|---|---|---|
@@ -96,8 +98,110 @@ It made 59,353 commits a second, and 36,085 calls failed. The ordinary p50 was 9
 
 The leader's sockets have left its thread, first losers get no ticket, and gateways fold beside their lanes. What does a commit now cost the leader's thread on slow cores, what does each change gain by itself where a wake-up is dear, and does the port come through a frozen leader?
 
+### The answer
+
+**A commit took 9 µs, and the port carried its load, but the hosts were too bad to judge the number or a failover.** The prototype's handoff was 9.0 ms there, and its header's p99 1,147. These are single runs of `442cee585`, and cost 53 core-hours.
+
+| Times in ms | Commits a second | Ordinary p50; p99 | Handoff | Floor, loaded; idle | Failed calls | The leader's thread |
+|---|---|---|---|---|---|---|
+| Calm, 60 s | 60,329 | 44; 475 | 15.5 | 9.1; 9.0 | 2,440 | 54%, and 22% awaiting a core |
+| At 80% of the rates, with switches, 192 s | 47,813 | 91; 6,900 | 19.7 | 13.0; 5.0 | 43,876 | 60% and 21% |
+| The leader freezes, 54 s; it was overloaded before | 55,576 | 700; never | 31 | 11.0; 7.3 | 244,751 | |
+
+The switches' gains are in [the leader's loop](../../decisions/store/a-busy-leaders-loop.md#what-each-change-gains). They also showed that two changes which had gained in the simulation did harm here, and both were taken out: [entries by the shortcut](../../decisions/client/entries-by-shortcut.md), and a loop that stayed awake for a holder.
+A first rule for [slow gateways](../../decisions/gateway/slow-gateways.md) scattered the processes, as every host stalled in turn. The gateways then took three times as much from the stores.
+
 ## The fourth visit
 
 ### The question
 
 A saturated leader's thread awaits a core for a third of its time, while a core or more is idle. On one machine an idle core is found at once. Do priorities, or a core of its own, give it that time back? And do processes now stay with their gateways?
+
+### Priorities
+
+**Yes for the first, by about a tenth.** This is one run of `11847bf86` for 120 s, which still had entries by the shortcut, and was overloaded for most of that time. [A script](real-machines/priorities.txt) changed the mode every 2 s. The background is checkpoints, history, compilers, collectors and the shadow.
+
+| Mode | The leader's thread, % running; awaiting a core | Ordinary commits a second, over ten seconds |
+|---|---|---|
+| As it is | 65; 25 | 54,000 |
+| The background has nice 15 | 66; 23 | 59,100 |
+| The background has 19, the objects' thread 10, and all but the leader 5 | 70; 16 | 57,500 |
+| The leader's thread has a core to itself, within its JVM | 76; 10 | 56,400 |
+| The background is `SCHED_IDLE`, and the objects' thread `SCHED_BATCH` | 72; 15 | 61,000 |
+| The leader's thread has nice −15 | 71; 12 | 58,600 |
+
+The threads' times are clear, and the commits are too noisy to rank. Nothing of this is built. Java cannot set a policy or an affinity without native calls, and a starved collector or checkpoint has its own dangers.
+
+That run also showed **two stable states.** At the full rate it had an ordinary p99 of 58 ms for ten seconds. Then the hot entries queued for 1.5 s, the leader's lane was saturated by their turns, and it took two minutes to come back. The processes did stay with their gateways.
+
+### Where the time goes now
+
+The rest are single runs of `895aaaa7c`'s code, on the same machines, which had calmed down. Each had heaps of 12 GB and 6 GB, and no violation. The visit cost 65 core-hours.
+
+| Times in ms | The limit | The prototype, 15 s before | Hawser, 90 s |
+|---|---|---|---|
+| Commits a second | | 60,000 | 59,613, and 1,217 calls failed |
+| An ordinary call until confirmed, p50 | 7 | 11 | 29 |
+| Until visible, p99 | 27 | 56 | 2,245 |
+| `hotEntry` until visible, p50; p99 | | | 50; 1,335 |
+| The handoff, on an idle floor of 5.1 | 3.9 | 4.05 | 10.2 |
+| The header until visible, p50; p99 | ; 37 | 19; 51 | 2,523; never |
+| Servers' cores; clients' | | 5.1 | 18.1; 29.5 |
+
+The limit is counted as in the first visit. In 34 of the 90 seconds the ordinary p99 was under 100 ms, and in the calmest ones the p50 was 17 and the p99 55. A profiler was attached for the last 12 s, in which a backlog that had begun 6 s before was still draining.
+
+An ordinary call took 222 ms on average, nearly all of it in the few bad seconds: 151 in its process's queue, and 34 in the leader's. The log's round took 8, the rest of the way between the servers 10, the way to the gateway and back 7, the body and the completion 4, and the watcher's frame 8.
+
+| Machine | Computing | Kernel | Awaiting the disk | Withheld | Idle | MB/s to disk | Threads' cores: running + awaiting a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Store 1 | 31% | 32% | 1% | 3% | 33% | 63 | store 0.58 + 0.23, objects 0.47 + 0.17, sockets 0.32 + 0.31, lane 0.22 + 0.20, disk-history 0.20 + 0.11, disk-checkpo 0.15 + 0.05, disk-log 0.10 + 0.15, C2 CompilerThre 0.06 + 0.03, Shenandoah GC T 0.06 + 0.01 |
+| Store 2 | 25% | 22% | 2% | 1% | 50% | 63 | objects 0.50 + 0.04, store 0.34 + 0.06, disk-history 0.22 + 0.03, lane 0.19 + 0.05, disk-checkpo 0.15 + 0.01, disk-log 0.10 + 0.05, Shenandoah GC T 0.06 + 0.00, shadow 0.06 + 0.01 |
+| Store 3 | 25% | 20% | 2% | 2% | 50% | 63 | objects 0.51 + 0.04, store 0.34 + 0.06, disk-history 0.22 + 0.03, lane 0.19 + 0.05, disk-checkpo 0.15 + 0.01, disk-log 0.10 + 0.05, Shenandoah GC T 0.07 + 0.01, shadow 0.05 + 0.01 |
+| The median gateway | 16% | 30% | 0% | 1% | 49% | 0 | lane 0.48 + 0.13 |
+| The busiest gateway | 24% | 38% | 0% | 1% | 35% | 0 | lane 0.61 + 0.25, C2 CompilerThre 0.05 + 0.02 |
+| The median driver | 29% | 28% | 0% | 1% | 39% | 0 | client 0.71 + 0.82, worker 0.25 + 0.37, folder 0.12 + 0.09, bench-pacer 0.11 + 0.18, bench-backgroun 0.09 + 0.06, bench-inspector 0.05 + 0.01 |
+| The busiest driver | 34% | 30% | 0% | 3% | 32% | 0 | client 0.83 + 1.18, worker 0.28 + 0.54, folder 0.14 + 0.17, bench-pacer 0.11 + 0.24, bench-backgroun 0.11 + 0.11, C2 CompilerThre 0.06 + 0.03, ZWorkerYoung 0.05 + 0.02 |
+
+Stores took 6.3 cores.
+Gateways took 11.8 cores.
+Drivers took 29.5 cores.
+
+| Each driver's calls, in ms | Half of the drivers | 90% | The last |
+| --- | --- | --- | --- |
+| Confirmed p50 | 28 | 37 | 39 |
+| Visible p99 | 2,064 | 3,260 | 5,308 |
+
+| The slowest drivers | Visible p99 | Its generator's p99 | Cores | Withheld | In its worst second |
+| --- | --- | --- | --- | --- | --- |
+| 8 | 5,308 | 6.2 | 1.4 | 1% | 5% |
+| 0 | 3,457 | 3.2 | 1.4 | 0% | 3% |
+| 9 | 3,260 | 19.7 | 1.3 | 1% | 4% |
+
+**Why the last were last.** The slowest drivers lost next to no time to their hosts, so they waited for others. The bad seconds have three causes:
+
+- **The leader's collector.** Each of Shenandoah's six cycles, of about a second, slowed the leader, and five came with an ordinary p50 of 90 ms or more. We infer that its barriers and its thread both cost the leader.
+- **A checkpoint,** which takes two thirds of a core for 8 s. The leader's thread then awaits a core for a third of the time. When a cycle fell into one, the leader made 35,000 commits a second, and the backlog lasted 15 s.
+- **Stalls of 0.5 to 0.8 s for about 1% of the calls,** in about a dozen of the seconds, while the leader was calm. The header lost a third of its commits in those. We did not trace them.
+
+### Faults
+
+| | Goal | Measured |
+|---|---|---|
+| The leader freezes: failed calls | 0 | **282,765** |
+| Its successor's first seconds, in thousands of 58 | | 8, 32, 30, 38, 35, 37, 40, 44, 49, 41, and then 17 and 15 as the old leader came back |
+| Ordinary calls are normal after | 2 s | Not within 40 s, on any driver |
+| All stores restart: from their start until they listen; lead; commit | ; ; 6 s | 6 to 8; 14; 17 s |
+| From their start until ordinary calls are normal, for half of the drivers; 90%; the last | 9 s | 50; 50; 53 s |
+
+0.5.0 had failed 196,657 calls and committed after 13.5 s, on quicker hosts. We did not strike it on these. Hot entries now keep their rate through a failover, and no ordinary call is refused in the first three seconds. But the successor stays under the offered rate for twenty.
+
+### What stands in the way
+
+**The leader's thread ends near 68,000 commits a second on these cores, which is 13% of slack.** So a second's loss takes eight to make up, and a collection, a checkpoint, a compiler or a returning follower each cost more than that. It is still bound by computing: 9.7 µs a commit, where the prototype's took about 6 on earlier hosts.
+In order of what they might give:
+
+1. Take applying off that thread (17%), and make turns and lone attempts cheap (a quarter, and more in a backlog).
+2. Give it back the quarter of its time for which it awaits a core, by priorities, or by fewer threads that wake each other.
+3. Keep collections and checkpoints from meeting, let a leader write its checkpoint slowly or take a follower's, and allocate less.
+4. Let followers serve copies, and a returning replica's catching up.
+5. The holder's way takes 10 ms where the prototype's took 2.5 on earlier hosts. A driver's threads still await a core for longer than they run.
