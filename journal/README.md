@@ -281,6 +281,7 @@ The build, and the code as a whole.
 | [trying-closed-shares](runs/0.6.0/trying-closed-shares.md) | What did a second pair of eyes find in closed shares, imports and consumers, and what held? |
 | [trying-unknown-fields-in-java](runs/0.6.0/trying-unknown-fields-in-java.md) | Which of the gaps that the two rules left in Java are true limits? |
 | [checking-the-promises-11](runs/0.6.0/checking-the-promises-11.md) | Does 0.6.0 keep them at 10,000 commits a second, and through its upgrade? |
+| [checking-the-promises-12](runs/0.6.0/checking-the-promises-12.md) | Does it keep them with a hot key, the new rule for overload and the followers' count? |
 | [cost-of-the-fixes](runs/0.6.0/cost-of-the-fixes.md) | What do the fixes and the generated codecs cost in speed? |
 | [trying-what-is-stored](runs/0.6.0/trying-what-is-stored.md) | Do the packed history, the files of the directory and colocations survive damage, upgrades and restores? |
 | [trying-http-and-tokens](runs/0.6.0/trying-http-and-tokens.md) | What did a stranger find in HTTP's ids and listings, in revocations and in the chart? |
