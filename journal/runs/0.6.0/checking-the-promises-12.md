@@ -1,6 +1,6 @@
 # Checking the promises after the work on failures at full load
 
-Somebody who wrote none of the changes checked `f74e2963` and `3dee0f08`. **No record broke a promise of safety.** One symptom in a record led to [a bug in the order of writes](../../bugs/a-wait-for-a-thread-counts-as-a-slow-body.md), which is fixed.
+Somebody who wrote none of the changes checked `f74e2963`, `3dee0f08` and at last `1fd853e6`. **No record broke a promise of safety.** One symptom in a record led to [a bug in the order of writes](../../bugs/a-wait-for-a-thread-counts-as-a-slow-body.md), which is fixed.
 
 ## The method
 
@@ -47,12 +47,26 @@ Clients of both releases wrote the hot key. Each run deleted shares in the mixed
 
 The new folds of the client and of the hub, and the memory of key types, were only read, and run under the load above.
 
+## The last run
+
+After the last fixes, `1fd853e6` went through the same faults and the first two upgrades, on 10 to 12 cores. **No record broke a promise of safety.**
+
+| Run | Groups | Commits | A second, from one fault to the next | Failed calls with the default deadline, apart from the power cut of all |
+|---|---|---|---|---|
+| Faults | 1 | 1,259,894 | 7,100, then 10,700 to 11,800 | 133,534 at the first fault, 49 at the second, then none |
+| Faults | 3 | 1,480,383 | 9,600, then 11,200 to 12,900 | 47,751 at the first, 281 at the second, then none |
+| Upgrade | 1 | 567,997 | About 3,200 | None |
+| Upgrade | 3 | 548,712 | About 3,100 | None |
+
+In both runs with faults, the cold cluster had a backlog of 7 to 9 s before the first one. So they do not show that a killed leader fails no call at this load. Only the run of `3dee0f08` with three groups does. After all had lost power, nothing committed for 11.5 and 9.6 s.
+
 ## What is left
 
-- **A cold cluster may take up a full load later than it did.** Each run below started on six cores, and reached 11,500 calls a second after 10 s. The table has the median call just before its 35th second, in ms. The noise is as large as the effect, so that needs a quiet machine.
+- **Where all share few cores, a cold cluster takes up a full load later than it did.** Each run below started on six cores, and reached 11,500 calls a second after 10 s. The table has the median call just before the 35th second, in ms, for nine pairs.
 
-  | `05b0e515` | 10 | 6 | 33 | 52 | 6 | 9 |
-  |---|---|---|---|---|---|---|
-  | `3dee0f08` | 2,416 | 3,033 | 17 | 15 | 733 | 23 |
+  | `05b0e515` | 10 | 6 | 33 | 52 | 6 | 9 | 9 | 8 | 9 |
+  |---|---|---|---|---|---|---|---|---|---|
+  | `3dee0f08` | 2,416 | 3,033 | 17 | 15 | 733 | 23 | 234 | 1,412 | 173 |
 
+  In the last three, each follower's compilers took 13 to 16 s of processor time in the first 25 s, against 8 or 9 s. That is probably their practice for leading, but we did not turn it off to see.
 - A Java process counts first runs that are under way as a queue, once it has over 1,024. So that many bodies of over 7 s could get quick calls refused. We did not try it.
