@@ -205,3 +205,9 @@ In order of what they might give:
 3. Keep collections and checkpoints from meeting, let a leader write its checkpoint slowly or take a follower's, and allocate less.
 4. Let followers serve copies, and a returning replica's catching up.
 5. The holder's way takes 10 ms where the prototype's took 2.5 on earlier hosts. A driver's threads still await a core for longer than they run.
+
+## The fifth visit
+
+### The question
+
+The leader's thread, the stores' objects, the lane and the client are to be redesigned. Which frames, the kernel's among them, take their time on small machines? And if the leader had slack, as it has at half of the rates, what would a failover still cost?
