@@ -30,7 +30,8 @@ power_off 5
 
 step "An object is hot, and a subscriber slow"
 sees "HOTTEST OBJECT" hawser status
-sees "SLOWEST SUBSCRIBER" hawser status
+sees "CONTENDED KEY" hawser top
+sees lagMicros hawser status --json
 whole
 
 end_load

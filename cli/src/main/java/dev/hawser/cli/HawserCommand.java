@@ -14,6 +14,7 @@ import dev.hawser.cli.admin.ReadOnlyCommand;
 import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.RevokeCommand;
 import dev.hawser.cli.admin.StatusCommand;
+import dev.hawser.cli.admin.TopCommand;
 import dev.hawser.cli.backup.BackupCommand;
 import dev.hawser.cli.backup.RestoreCommand;
 import dev.hawser.cli.common.StandardOutput;
@@ -65,6 +66,7 @@ public final class HawserCommand {
             CheckRolloutCommand.class,
             ReplaceStuckPodsCommand.class,
             StatusCommand.class,
+            TopCommand.class,
             DrainCommand.class,
             RemoveCommand.class,
             GrowCommand.class,

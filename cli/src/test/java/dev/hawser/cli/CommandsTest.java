@@ -62,6 +62,7 @@ class CommandsTest {
             assertThat(run("get", "-c", addresses, "yard/B").err())
                     .contains("yard/B")
                     .hasLineCount(1);
+            assertThat(run("top", "-c", addresses, "--once").out()).containsPattern("anonymous +- +1 +\\d+ B +0");
             assertThat(run("resolve", "-c", addresses, id).out()).startsWith("committed");
             assertThat(run("resolve", "-c", addresses, hawser.newTransactionId())
                             .status())

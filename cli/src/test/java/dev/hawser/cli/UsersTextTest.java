@@ -69,7 +69,7 @@ class UsersTextTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"get", "get gate", "status --json", "index list", "consumers"})
+    @ValueSource(strings = {"get", "get gate", "status --json", "top", "index list", "consumers"})
     void outputThatCannotBeWrittenFailsTheCommand(String command) throws IOException {
         var errors = new StringWriter();
         try (var full = new PrintWriter("/dev/full", StandardCharsets.UTF_8)) {

@@ -8,6 +8,7 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.admin.ShareListing;
+import dev.hawser.server.admin.Top;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Revocations;
 import java.time.Duration;
@@ -66,6 +67,10 @@ public final class Operator implements AutoCloseable {
 
     ClusterStatus status() {
         return Json.read(hawser.admin("status", "{}"), ClusterStatus.class);
+    }
+
+    Top top() {
+        return Json.read(hawser.admin("top", "{}"), Top.class);
     }
 
     ShareListing shares(String prefix) {

@@ -17,6 +17,8 @@ import java.util.stream.Collectors;
 
 /** Words a cluster's status for people. */
 final class StatusText {
+    private static final long NOTICEABLE_LAG_MICROS = 1_000_000;
+
     private StatusText() {}
 
     static String of(ClusterStatus status) {
@@ -48,7 +50,7 @@ final class StatusText {
                 + steps(status)
                 + inDoubt(status)
                 + hottest(status)
-                + (status.hottest().isEmpty() ? "" : Conflict.ADVICE + "\n")
+                + (status.hottest().isEmpty() ? "" : Conflict.ADVICE + " 'hawser top' names the winners.\n")
                 + slowHolders(status)
                 + slowest(status)
                 + history(status.history());
@@ -211,7 +213,8 @@ final class StatusText {
         var table = new Table("SLOWEST SUBSCRIBER", "GATEWAY", "SESSION", "SHARES", "BEHIND BY", "");
         for (ClusterStatus.SlowSubscriber slow : status.slowest()) {
             GatewayReport.Subscriber subscriber = slow.subscriber();
-            if (subscriber.shares() > 0) {
+            if (subscriber.shares() > 0
+                    && (subscriber.congested() || subscriber.lagMicros() >= NOTICEABLE_LAG_MICROS)) {
                 table.add(
                         subscriber.identity(),
                         slow.gateway(),

@@ -29,6 +29,7 @@ import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
@@ -46,6 +47,7 @@ import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaLimit;
 import dev.hawser.server.placement.ReplicaReport;
 import dev.hawser.server.placement.RoundTrips;
+import dev.hawser.server.placement.ShareSizes;
 import dev.hawser.server.placement.SlowLeaders;
 import dev.hawser.server.placement.Splitter;
 import dev.hawser.server.placement.StallMeter;
@@ -101,6 +103,9 @@ public final class Server {
     /** A store that stands still for so much of the time may be at its quota of processor time, which a shadow would use up. */
     private static final int SHADOW_STALLED_PERCENT = 25;
 
+    /** A report names so many of the senders and keys that lead in each count. */
+    private static final int REPORTED_LEADERS = 16;
+
     private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
     private final World world;
@@ -124,6 +129,8 @@ public final class Server {
     private final Gatherer gatherer;
     private final Strays strays;
     private final @Nullable Splitter splitter;
+    private final @Nullable ShareSizes shareSizes;
+    private final Loop chores;
     private final KeepingUp keepingUp;
     private final ServerCatalog catalog;
     private final List<Loop> lanes;
@@ -156,7 +163,7 @@ public final class Server {
                 self.id(), settings.heapBytes(), settings.replication().heapBytesPerReplica());
         loop = world.loop("control");
         Loop diskChores = diskWatch.watch(world.loop("disk-chores"));
-        Loop chores = world.loop(CHORES_LOOP);
+        chores = world.loop(CHORES_LOOP);
         clock = new ClusterClock(loop::nowMicros);
         var clockFile = new ClockFile(world.disk(), diskChores);
         long savedTime = clockFile.load();
@@ -242,6 +249,7 @@ public final class Server {
         splitter = replicas == null
                 ? null
                 : new Splitter(control, courier, chores, replicas, placer::note, settings.splitAfterMicros());
+        shareSizes = replicas == null ? null : new ShareSizes(chores, replicas);
         lanes = self.gateway() ? loops(world, "lane-", settings.lanes()) : List.of();
         gateway = self.gateway()
                 ? new Gateway(
@@ -446,6 +454,7 @@ public final class Server {
             gatherer.tick(replicas.leadsDirectory());
             strays.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
+            Objects.requireNonNull(shareSizes).tick(loop.nowMicros());
             keepingUp.tick(replicas.statuses());
         }
         if (gateway != null) {
@@ -581,15 +590,20 @@ public final class Server {
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
                 ? CompletableFuture.completedFuture(Optional.empty())
                 : gateway.report().thenApply(Optional::of);
+        CompletableFuture<ActivityReport> activity = gateway == null
+                ? CompletableFuture.completedFuture(ActivityReport.NONE)
+                : gateway.activity().thenApplyAsync(slices -> ActivityReport.sum(slices, REPORTED_LEADERS), chores);
+        List<ShareSizes.Size> sizes = shareSizes == null ? List.of() : shareSizes.leaders();
         List<Placer.PastStep> steps = placer.steps();
         AwaitedWitnesses awaited = witnesses.awaited();
         String memoryShortage = replicaLimit.shortage();
         boolean keepsTime = !timekeeper.isMissed();
         Problem fork = control.copy().fork();
         return CompletableFuture.allOf(ofReplicas.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(all -> activity)
                 .thenCombine(
                         ofGateway,
-                        (all, gatewayReport) -> new ServerReport(
+                        (lastMinute, gatewayReport) -> new ServerReport(
                                 control.self(),
                                 isReady(),
                                 directoryVersion,
@@ -606,6 +620,8 @@ public final class Server {
                                 steps,
                                 history == null ? HistoryReport.NONE : history.report(),
                                 held,
+                                lastMinute,
+                                sizes,
                                 gatewayReport.orElse(null)));
     }
 

@@ -5,6 +5,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
+import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.frames.OldCopies;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
@@ -160,14 +162,23 @@ public final class Gateway {
 
     /** Gathers the ids of the shares of some sessions, and completes on a lane's loop. Any thread may call it. */
     public CompletableFuture<List<List<Integer>>> sampleOpenedTogether() {
-        CompletableFuture<List<List<Integer>>> sample = CompletableFuture.completedFuture(List.of());
+        return gather(Lane::sampleOpenedTogether);
+    }
+
+    /** Gathers the slices of each lane's last minute, and completes on a lane's loop. Any thread may call it. */
+    public CompletableFuture<List<ActivityReport>> activity() {
+        return gather(Lane::activity);
+    }
+
+    private <T> CompletableFuture<List<T>> gather(Function<Lane, List<T>> question) {
+        CompletableFuture<List<T>> all = CompletableFuture.completedFuture(List.of());
         for (Lane lane : lanes) {
-            sample = sample.thenApplyAsync(
-                    soFar -> Stream.concat(soFar.stream(), lane.sampleOpenedTogether().stream())
+            all = all.thenApplyAsync(
+                    soFar -> Stream.concat(soFar.stream(), question.apply(lane).stream())
                             .toList(),
                     lane.loop());
         }
-        return sample;
+        return all;
     }
 
     /** Old copies get what the present ones leave, but some room however full the heap is. */

@@ -155,6 +155,8 @@ public final class Admin {
                                         control.paths().cuts(),
                                         new Rooms(directory.layout(), control.paths()))
                                 .status())));
+            case "top" ->
+                survey.gather(directory.layout(), answer.after(replies -> answer.accept(Top.of(directory, replies))));
             case "shares" ->
                 control.client()
                         .refresh(answer.after(latest -> answer.accept(ShareListing.of(

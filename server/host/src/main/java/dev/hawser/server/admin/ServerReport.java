@@ -2,9 +2,11 @@ package dev.hawser.server.admin;
 
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.placement.Placer;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.placement.ShareSizes;
 import dev.hawser.server.store.history.HistoryReport;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param certificateProblem empty unless its certificate has expired, its new files cannot be used, or it cannot renew its keys for tokens
  * @param heldRevocations those that it enforces though the directory has not recorded them. Release 0.5.0 leaves it out
+ * @param activity what its gateway's sessions have done in the last minute. It is null in release 0.5.0, which also leaves the sizes out
  * @param gateway null if it is no gateway
  */
 public record ServerReport(
@@ -42,9 +45,12 @@ public record ServerReport(
         List<Placer.PastStep> steps,
         HistoryReport history,
         List<Revocation> heldRevocations,
+        @Nullable ActivityReport activity,
+        List<ShareSizes.Size> shareSizes,
         @Nullable GatewayReport gateway) {
 
     public ServerReport {
+        shareSizes = Objects.requireNonNullElse(shareSizes, List.of());
         heldRevocations = Objects.requireNonNullElse(heldRevocations, List.of());
     }
 }

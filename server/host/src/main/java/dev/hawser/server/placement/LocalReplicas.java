@@ -255,6 +255,13 @@ public final class LocalReplicas {
                 .toList();
     }
 
+    /** Returns the replicas that vote in a group that has a leader, by group. */
+    Map<Integer, LocalReplica> caughtUpVoters() {
+        Map<Integer, LocalReplica> voters = new TreeMap<>(running);
+        voters.values().removeIf(replica -> !replica.isCaughtUpVoter() || replica.isFarBehind());
+        return voters;
+    }
+
     /** Starts handing over every group that this server leads. */
     public void beginStopping() {
         stopping = true;

@@ -87,7 +87,7 @@ class RequestsInEveryStateTest {
         story.passMillis(3_000);
         assertThatNoStepOfARestoreIsTaken(state);
         Map<String, Object> commands = new LinkedHashMap<>();
-        List.of("status", "shares", "indexes", "revocations", "colocations")
+        List.of("status", "top", "shares", "indexes", "revocations", "colocations")
                 .forEach(name -> commands.put(name, Map.of()));
         commands.put("create-index", index("more"));
         commands.put("drop-index", index("numbers"));

@@ -56,7 +56,7 @@ public final class AccessLog {
 
     /** Notes a command that is about to be tried. */
     public void onAdminCommand(Identity identity, String address, String command, String arguments) {
-        boolean isStatus = command.equals("status");
+        boolean isStatus = command.equals("status") || command.equals("top");
         if (admit(isStatus ? Access.STATUS_COMMAND : Access.ADMIN_COMMAND)) {
             log.atLevel(isStatus ? Level.DEBUG : Level.INFO)
                     .log("Admin command by {}: {} {}", who(identity, address), harmless(command), harmless(arguments));

@@ -32,6 +32,7 @@ final class InFlight {
     final AttemptId id;
     final boolean writes;
     final int bytes;
+    final EncodedParts parts;
     final Committer from;
     final Tally tally = new Tally();
     final List<Integer> groups;
@@ -49,6 +50,7 @@ final class InFlight {
     /** Its wait for a time round: before it is sent, or before it is confirmed. */
     Timer timeWait = Timer.NONE;
 
+    String label = "";
     long rank;
     long takenAtMicros;
     long snapshot;
@@ -93,6 +95,7 @@ final class InFlight {
         this.id = id;
         this.writes = !parts.writeNothing();
         this.bytes = parts.heldBytes();
+        this.parts = parts;
         this.from = from;
         this.afterVerdict = afterVerdict;
         this.groups = groups;

@@ -1,9 +1,11 @@
 package dev.hawser.server.gateway.lane;
 
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.activity.Activity;
 
 /** What one lane has done since it started. */
 public final class Counts {
+    public final Activity activity = new Activity();
     public long committed;
     public long denied;
     public long refused;

@@ -13,6 +13,8 @@ import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.access.AccessLog;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.EndedSessions;
+import dev.hawser.server.gateway.activity.Activity;
+import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.gateway.affinity.Loads;
 import dev.hawser.server.gateway.commits.Commits;
 import dev.hawser.server.gateway.commits.Resolver;
@@ -206,6 +208,11 @@ public final class Lane {
                 services.ended().report(services.catalog().revocations()));
     }
 
+    /** See {@link Activity#slices}. */
+    public List<ActivityReport> activity() {
+        return services.counts().activity.slices();
+    }
+
     /** Returns the ids of the shares of each of some sessions. One that has very many would span any boundary, and is left out. */
     public List<List<Integer>> sampleOpenedTogether() {
         List<List<Integer>> sample = new ArrayList<>();
@@ -292,6 +299,7 @@ public final class Lane {
         services.turns().tick();
         services.resolver().tick();
         services.origins().tick();
+        services.counts().activity.tick(loop.nowMicros());
         for (Connection connection : List.copyOf(connections.values())) {
             connection.tick(tickMicros);
         }

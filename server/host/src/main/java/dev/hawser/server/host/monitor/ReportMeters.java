@@ -3,7 +3,9 @@ package dev.hawser.server.host.monitor;
 import dev.hawser.replication.ReplicaStatus;
 import dev.hawser.server.admin.ServerReport;
 import dev.hawser.server.gateway.GatewayReport;
+import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.placement.ReplicaReport;
+import dev.hawser.server.placement.ShareSizes;
 import dev.hawser.server.store.GroupReport;
 import dev.hawser.server.store.history.HistoryReport;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -13,6 +15,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a server's latest report as meters. They come and go with the server's replicas. */
@@ -43,9 +47,13 @@ final class ReportMeters {
         report.replicas().forEach(this::showReplica);
         if (!report.replicas().isEmpty()) {
             showHistory(report.history());
+            List<ShareSizes.Size> sizes = report.shareSizes();
+            showMost("hawser.top.share.bytes", sizes, ShareSizes.Size::bytes);
+            showMost("hawser.top.share.growth.bytes", sizes, ShareSizes.Size::growthBytes);
         }
         if (report.gateway() != null) {
             showGateway(report.gateway());
+            showActivity(Objects.requireNonNull(report.activity()));
         }
     }
 
@@ -104,6 +112,20 @@ final class ReportMeters {
         count("hawser.gateway.fresh.copies", none, all.freshCopies());
         count("hawser.gateway.sent.bytes", none, all.bytesSent());
         count("hawser.gateway.sessions.dropped", none, all.sessionsDropped());
+    }
+
+    /** Anybody may read the meters, so they name no identity, share or key. */
+    private void showActivity(ActivityReport activity) {
+        List<ActivityReport.Sender> senders = activity.senders().stream()
+                .filter(sender -> sender.actor().identity() != null)
+                .toList();
+        showMost("hawser.top.sender.commits", senders, ActivityReport.Sender::commits);
+        showMost("hawser.top.sender.bytes", senders, ActivityReport.Sender::bytes);
+        showMost("hawser.top.key.losses", activity.keys(), ActivityReport.KeyUse::losses);
+    }
+
+    private <T> void showMost(String name, List<T> all, ToLongFunction<T> figure) {
+        gauge(name, Tags.empty(), (double) all.stream().mapToLong(figure).max().orElse(0));
     }
 
     private void gauge(String name, Tags tags, double value) {
