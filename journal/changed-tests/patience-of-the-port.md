@@ -17,7 +17,7 @@ Reading found no lost wake-up either. Each `executeFirst` posts its own waking t
 
 ## What changed
 
-`PortTest`'s server now has more patience than a test has time, and a WebSocket that ends fails its test at once. Only `silenceAndDripsTimeOut` has a server with 2 s, and it also checks that an idle client outlives them. No assertion was removed. The tests of oversized messages are stricter, as the timeout could close their connections in place of the refusal. This change has had no second reader. `NettyMeshTest` keeps the 2 s.
+`PortTest`'s server now has more patience than a test has time, and a WebSocket that ends fails its test at once. Only `silenceAndDripsTimeOut` has a server with 2 s, and it also checks that an idle client outlives them. No assertion was removed. The tests of oversized messages are stricter, as the timeout could close their connections in place of the refusal. A second reader found it as strict: the timeouts are still demanded at 2 s, of a server that is made for them. `NettyMeshTest` keeps the 2 s.
 
 ## Other tests
 
@@ -31,3 +31,4 @@ These verdicts come from reading, by someone who wrote none of the changes. They
 | The three lease cases of `TurnsTest` | Yes, with the same bounds from the second turn on. The first turn's bound is tested to the microsecond on both sides |
 | `Scenario.leaderOf` | Yes. It chooses whom a test kills, so it must be right. After a `FedBy` it goes by `Latest`, which only leaders send, and can be behind a change of leader until a hub's next poll |
 | `HostileMessages` | Yes. It adds `KeepUp`, `OnlyKnownFields` and the keys of a map. Every older kind is still drawn, `Hurry` half as often |
+| The simulation's `Mover` | Yes. In three seeds of ten, three orders of ten colocate shares, which moves them too. Every share must still come back in the same time. The new draws change what each old seed plays |
