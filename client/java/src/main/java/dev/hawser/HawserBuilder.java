@@ -117,8 +117,9 @@ public final class HawserBuilder {
 
     /**
      * Sets where the bodies of asynchronous transactions run, and where futures complete. The default is a pool of the library's own, with a
-     * thread for each core and more in place of those that block. Do not share one of your own with watchers that may block. {@code
-     * Runnable::run} saves a handoff, but runs all that on the connection's own thread, where they must be brief. A transaction that
+     * thread for each core and more in place of those that block. An idle connection's thread also serves it, and is replaced
+     * if a task blocks. Do not share one of your own with watchers that may block. {@code
+     * Runnable::run} runs all that within the connection's own work, where it must be brief. A transaction that
      * still waits for the executor a second after its deadline is ended on a thread of the library's.
      */
     public HawserBuilder executor(Executor executor) {

@@ -6,6 +6,7 @@ import dev.hawser.OutcomeListener;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.connection.Farewell;
 import dev.hawser.kernel.runtime.Dialer;
+import dev.hawser.net.ClientExecutors;
 import dev.hawser.net.ClientLoops;
 import dev.hawser.net.NettyDialer;
 import dev.hawser.net.NettyLoop;
@@ -61,7 +62,12 @@ public final class Connector {
             BooleanSupplier mayBlock) {
         NettyLoop loop = ClientLoops.acquire();
         try {
-            var client = new HawserClient(settings, loop, dialer.apply(loop), mayBlock, outcomeListeners);
+            var client = new HawserClient(
+                    settings.withExecutors(executor -> ClientExecutors.offeringTo(loop, executor)),
+                    loop,
+                    dialer.apply(loop),
+                    mayBlock,
+                    outcomeListeners);
             Consumer<Throwable> onDeath = client::onLoopDied;
             loop.addDeathListener(onDeath);
             CompletableFuture<Void> released = client.disconnected().thenRun(() -> {

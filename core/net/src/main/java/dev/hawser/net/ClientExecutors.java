@@ -9,6 +9,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The executors of applications that name none. They are not the JVM's common pool, so that nothing which blocks elsewhere can take their
@@ -26,7 +27,7 @@ public final class ClientExecutors {
             TimeUnit.MINUTES,
             new SynchronousQueue<>(),
             body -> newThread(body, "hawser-worker"));
-    private static final Executor WORK =
+    static final WorkerPool WORK =
             new WorkerPool(Math.max(2, Runtime.getRuntime().availableProcessors()), THREADS);
 
     private static final int CORES_PER_FOLDER = 4;
@@ -57,12 +58,33 @@ public final class ClientExecutors {
 
     /** Returns an executor for many tasks that are mostly short. */
     public static Executor forWork() {
-        return withCallersLoader(WORK);
+        return new Work(Thread.currentThread().getContextClassLoader());
+    }
+
+    /** Returns an executor that offers its tasks to a client's loop first, if the given one is {@link #forWork}, and else that one. */
+    public static Executor offeringTo(NettyLoop loop, Executor executor) {
+        if (!(executor instanceof Work work)) {
+            return executor;
+        }
+        return task -> {
+            Runnable withLoader = withLoader(work.loader, task);
+            if (WORK.isCallerWorker() || !loop.tryTake(withLoader)) {
+                WORK.execute(withLoader);
+            }
+        };
+    }
+
+    private record Work(@Nullable ClassLoader loader) implements Executor {
+        @Override
+        public void execute(Runnable task) {
+            WORK.execute(withLoader(loader, task));
+        }
     }
 
     /** Returns an executor that has a thread for each task. Its user must bound their number. */
     public static Executor forBlocking() {
-        return withCallersLoader(THREADS);
+        ClassLoader loader = Thread.currentThread().getContextClassLoader();
+        return task -> THREADS.execute(withLoader(loader, task));
     }
 
     static void keepIdleThreads(boolean keep) {
@@ -74,16 +96,17 @@ public final class ClientExecutors {
         return List.copyOf(STARTED);
     }
 
-    private static Executor withCallersLoader(Executor executor) {
-        ClassLoader loader = Thread.currentThread().getContextClassLoader();
-        return task -> executor.execute(() -> {
-            Thread.currentThread().setContextClassLoader(loader);
+    private static Runnable withLoader(@Nullable ClassLoader loader, Runnable task) {
+        return () -> {
+            Thread thread = Thread.currentThread();
+            ClassLoader own = thread.getContextClassLoader();
+            thread.setContextClassLoader(loader);
             try {
                 task.run();
             } finally {
-                Thread.currentThread().setContextClassLoader(null);
+                thread.setContextClassLoader(own);
             }
-        });
+        };
     }
 
     private static Thread newThread(Runnable body, String name) {

@@ -36,7 +36,10 @@ public final class ClientLoops {
     public static synchronized NettyLoop acquire() {
         USERS.keySet().removeIf(NettyLoop::hasDied);
         NettyLoop loop = USERS.size() < MAX_LOOPS
-                ? new NettyLoop("hawser-client-" + started++, failure -> LOG.error("A client task failed", failure))
+                ? new NettyLoop(
+                        "hawser-client-" + started++,
+                        failure -> LOG.error("A client task failed", failure),
+                        ClientExecutors.WORK)
                 : Collections.min(USERS.entrySet(), Map.Entry.comparingByValue())
                         .getKey();
         USERS.merge(loop, 1, Integer::sum);

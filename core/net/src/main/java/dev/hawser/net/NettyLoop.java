@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -49,15 +50,30 @@ public final class NettyLoop implements Loop, AutoCloseable {
      * @param onFailure is told, on the loop, of whatever a task or listener throws
      */
     public NettyLoop(String threadName, Consumer<Throwable> onFailure) {
+        this(threadName, onFailure, null);
+    }
+
+    /** Given a pool, it makes a loop that {@linkplain LendingEventLoop lends its thread} to tasks that are meant for that. */
+    NettyLoop(String threadName, Consumer<Throwable> onFailure, @Nullable Executor pool) {
         this.onFailure = onFailure;
         ThreadFactory threads = body -> {
             var made = new LoopThread(this, body, threadName);
             thread = made;
             return made;
         };
-        this.eventLoop = Sockets.HAS_IO_HANDLERS
-                ? PromptEventLoop.create(threads, onFailure, runFirst, runFlushes)
-                : plainLoop(threads);
+        if (!Sockets.HAS_IO_HANDLERS) {
+            eventLoop = plainLoop(threads);
+        } else if (pool == null) {
+            eventLoop = PromptEventLoop.create(threads, onFailure, runFirst, runFlushes);
+        } else {
+            ThreadFactory standIns = body -> new LoopThread(this, body, threadName + "-stand-in");
+            eventLoop = LendingEventLoop.create(threads, standIns, pool, onFailure, runFirst, runFlushes);
+        }
+    }
+
+    /** See {@link Lender#tryTake}. */
+    boolean tryTake(Runnable task) {
+        return eventLoop instanceof Lender lender && lender.tryTake(task);
     }
 
     @SuppressWarnings("deprecation") // Netty 4.1 has no other way.
@@ -69,7 +85,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** Returns the loop that the caller runs on, if any. */
     public static @Nullable NettyLoop current() {
-        return Thread.currentThread() instanceof LoopThread thread ? thread.loop : null;
+        return Thread.currentThread() instanceof LoopThread thread && thread.loop.eventLoop.inEventLoop()
+                ? thread.loop
+                : null;
     }
 
     /** Returns the event loop with which this loop's channels are registered. */

@@ -13,8 +13,8 @@ import java.util.function.Consumer;
  * yields by posting its next slice would so hold up every message. Here one pass runs the tasks that were waiting when it
  * began, and goes on to their successors only for a short while.
  */
-final class PromptEventLoop extends SingleThreadIoEventLoop {
-    private static final long PASS_NANOS = 250_000;
+class PromptEventLoop extends SingleThreadIoEventLoop {
+    static final long PASS_NANOS = 250_000;
 
     private final Consumer<Throwable> onFailure;
     private final Runnable beforeTask;
@@ -26,8 +26,7 @@ final class PromptEventLoop extends SingleThreadIoEventLoop {
         return new PromptEventLoop(threads, onFailure, beforeTask, afterPass);
     }
 
-    private PromptEventLoop(
-            ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+    PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
         super(null, threads, Sockets.ioHandlers());
         this.onFailure = onFailure;
         this.beforeTask = beforeTask;

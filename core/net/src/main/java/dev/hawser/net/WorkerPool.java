@@ -53,6 +53,11 @@ final class WorkerPool implements Executor {
         callThread();
     }
 
+    /** Tells whether the caller is one of its threads. */
+    boolean isCallerWorker() {
+        return current.get() != null;
+    }
+
     private void callThread() {
         if (isThreadCalled.get() || waiting.isEmpty()) {
             return;
@@ -122,7 +127,7 @@ final class WorkerPool implements Executor {
     }
 
     @SuppressWarnings("serial")
-    private static final class Task extends AtomicReference<@Nullable Runnable> {
+    static final class Task extends AtomicReference<@Nullable Runnable> {
         Task(Runnable runnable) {
             super(runnable);
         }

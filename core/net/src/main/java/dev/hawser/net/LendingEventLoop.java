@@ -1,0 +1,271 @@
+package dev.hawser.net;
+
+import io.netty.channel.SingleThreadEventLoop;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's loop, which <i>lends</i> its thread to the application's tasks while it has time to spare. A body or a callback mostly takes
+ * less time than waking a worker for it and being woken in turn (journal/decisions/client/lending-the-loop.md).
+ *
+ * <p>Such a task may block, or never end. So the loop is not bound to its thread. Whichever thread is its <i>driver</i> owns its sockets
+ * and state, and a lent thread is not the driver. If that stays away, a <i>stand-in</i> drives until it is back. To the task, a lent thread
+ * is thus like any worker.
+ *
+ * <p>Tasks go to the pool if they are many, if they take over a third of the time, or if they have lately needed the stand-in.
+ */
+final class LendingEventLoop extends PromptEventLoop implements Lender {
+    /** The stand-in takes over from a task that has run for so long. */
+    private static final long PATIENCE_NANOS = 4_000_000;
+
+    /** It is divided by the number of tasks since the last takeover, as the system alone stops a thread now and then. */
+    private static final long REST_AFTER_TAKEOVER_NANOS = 5_000_000_000L;
+
+    private static final int MOST_OFFERED = 16;
+    private static final long REST_AFTER_CROWD_NANOS = 10_000_000;
+    private static final int TIME_PER_LENT_TIME = 3;
+
+    /** How much unused time may be saved up for a burst of tasks. */
+    private static final long CREDIT_NANOS = 5_000_000;
+
+    private final ThreadFactory standIns;
+    private final Executor pool;
+    private final Queue<WorkerPool.Task> offered = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger offeredCount = new AtomicInteger();
+    private final AtomicReference<@Nullable Thread> driver = new AtomicReference<>();
+
+    /** It takes no tasks before then. Threads may race on this, which only moves a few tasks. */
+    private volatile long opensAtNanos = System.nanoTime();
+
+    private volatile long lentAtNanos;
+    private volatile boolean isWatched;
+    private volatile boolean isWantedBack;
+    private volatile boolean hasEnded;
+    private volatile @Nullable Thread home;
+    private @Nullable Thread standIn;
+    private long tasksSinceTakeover;
+
+    /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
+    static SingleThreadEventLoop create(
+            ThreadFactory threads,
+            ThreadFactory standIns,
+            Executor pool,
+            Consumer<Throwable> onFailure,
+            Runnable beforeTask,
+            Runnable afterPass) {
+        return new LendingEventLoop(threads, standIns, pool, onFailure, beforeTask, afterPass);
+    }
+
+    private LendingEventLoop(
+            ThreadFactory threads,
+            ThreadFactory standIns,
+            Executor pool,
+            Consumer<Throwable> onFailure,
+            Runnable beforeTask,
+            Runnable afterPass) {
+        super(threads, onFailure, beforeTask, afterPass);
+        this.standIns = standIns;
+        this.pool = pool;
+    }
+
+    @Override
+    public boolean tryTake(Runnable task) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - opensAtNanos < 0 || home == null || hasEnded) {
+            return false;
+        } else if (offeredCount.get() >= MOST_OFFERED) {
+            opensAtNanos = nowNanos + REST_AFTER_CROWD_NANOS;
+            passOnOffered();
+            return false;
+        }
+        offered.add(new WorkerPool.Task(task));
+        offeredCount.incrementAndGet();
+        if (hasEnded) {
+            passOnOffered();
+        } else {
+            wakeup(false);
+        }
+        return true;
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public boolean inEventLoop(Thread thread) {
+        return thread == driver.get();
+    }
+
+    @Override
+    protected boolean hasTasks() {
+        return super.hasTasks() || offeredCount.get() > 0 || isWantedBack;
+    }
+
+    @Override
+    protected void run() {
+        driver.set(Thread.currentThread());
+        home = Thread.currentThread();
+        try {
+            super.run();
+        } finally {
+            hasEnded = true;
+            passOnOffered();
+            endStandIn();
+        }
+    }
+
+    @Override
+    protected boolean runAllTasks(long unusedTimeoutNanos) {
+        boolean ranAny = super.runAllTasks(0);
+        if (offeredCount.get() == 0) {
+            return ranAny;
+        }
+        long startNanos = System.nanoTime();
+        long nowNanos = startNanos;
+        while (offeredCount.get() > 0 && nowNanos - startNanos < PASS_NANOS) {
+            if (super.hasTasks() || nowNanos - opensAtNanos < 0 || !hasStandIn()) {
+                passOnOffered();
+                break;
+            }
+            nowNanos = lend(nowNanos);
+            // What a body has handed over leaves before the next one runs.
+            super.runAllTasks(0);
+        }
+        return true;
+    }
+
+    private WorkerPool.@Nullable Task takeOffered() {
+        WorkerPool.Task task = offered.poll();
+        if (task != null) {
+            offeredCount.decrementAndGet();
+        }
+        return task;
+    }
+
+    private void passOnOffered() {
+        for (WorkerPool.Task task = takeOffered(); task != null; task = takeOffered()) {
+            try {
+                pool.execute(task::runUnlessTaken);
+            } catch (RuntimeException | Error noThread) {
+                // Whoever offered it can no longer be told, and a result is never dropped.
+                runAsWorker(task);
+            }
+        }
+    }
+
+    /** Runs one task away from the loop, and returns the time at its end. */
+    private long lend(long startNanos) {
+        WorkerPool.Task task = takeOffered();
+        if (task == null) {
+            return startNanos;
+        }
+        tasksSinceTakeover++;
+        lentAtNanos = startNanos;
+        driver.set(null);
+        if (!isWatched) {
+            isWatched = true;
+            LockSupport.unpark(standIn);
+        }
+        try {
+            runAsWorker(task);
+        } finally {
+            Thread.interrupted();
+            takeLoopBack();
+        }
+        long endNanos = System.nanoTime();
+        long tookNanos = Math.min(endNanos - startNanos, PATIENCE_NANOS);
+        long unusedNanos = Math.min(startNanos - opensAtNanos, CREDIT_NANOS);
+        opensAtNanos = startNanos - unusedNanos + TIME_PER_LENT_TIME * tookNanos;
+        return endNanos;
+    }
+
+    private static void runAsWorker(WorkerPool.Task task) {
+        try {
+            task.runUnlessTaken();
+        } catch (Throwable uncaught) {
+            Thread thread = Thread.currentThread();
+            thread.getUncaughtExceptionHandler().uncaughtException(thread, uncaught);
+        }
+    }
+
+    private void takeLoopBack() {
+        if (driver.compareAndSet(null, Thread.currentThread())) {
+            return;
+        }
+        isWantedBack = true;
+        wakeup(false);
+        while (!driver.compareAndSet(null, Thread.currentThread())) {
+            LockSupport.park(this);
+            Thread.interrupted();
+        }
+        isWantedBack = false;
+    }
+
+    private boolean hasStandIn() {
+        if (standIn == null) {
+            try {
+                Thread made = standIns.newThread(this::watch);
+                made.start();
+                standIn = made;
+            } catch (OutOfMemoryError noThread) {
+                opensAtNanos = System.nanoTime() + REST_AFTER_TAKEOVER_NANOS;
+            }
+        }
+        return standIn != null;
+    }
+
+    private void endStandIn() {
+        if (standIn != null) {
+            LockSupport.unpark(standIn);
+            try {
+                // Whoever waits for the loop's thread to end has then seen the last of both.
+                standIn.join();
+            } catch (InterruptedException interrupted) {
+                Thread.currentThread().interrupt();
+            }
+        }
+    }
+
+    /** The stand-in's life. It looks once in each span of its patience, and sleeps for good while nothing is lent. */
+    private void watch() {
+        while (!hasEnded) {
+            Thread.interrupted();
+            boolean isLent = driver.get() == null;
+            long leftNanos = lentAtNanos + PATIENCE_NANOS - System.nanoTime();
+            if (leftNanos > 0) {
+                LockSupport.parkNanos(this, isLent ? leftNanos : PATIENCE_NANOS);
+            } else if (isLent && !isWantedBack && driver.compareAndSet(null, Thread.currentThread())) {
+                drive();
+            } else {
+                isWatched = false;
+                if (driver.get() != null || isWantedBack) {
+                    LockSupport.park(this);
+                }
+                isWatched = true;
+            }
+        }
+    }
+
+    private void drive() {
+        try {
+            opensAtNanos = System.nanoTime() + REST_AFTER_TAKEOVER_NANOS / Math.max(1, tasksSinceTakeover);
+            tasksSinceTakeover = 0;
+            while (!isWantedBack) {
+                passOnOffered();
+                runIo();
+                if (isShuttingDown()) {
+                    ioHandler().prepareToDestroy();
+                }
+                super.runAllTasks(0);
+            }
+        } finally {
+            driver.set(null);
+            LockSupport.unpark(home);
+        }
+    }
+}
