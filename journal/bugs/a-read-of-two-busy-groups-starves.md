@@ -19,4 +19,4 @@ No bytes change. But an earlier leader would set its clock by such a time, so ga
 
 **Test.** `ReadingBusyGroupsTest.aFetchEnds` and `soDoesALookup` failed before the first fix, and `alsoIfOneLeaderAlwaysGetsItsQuestionLate` and `soDoesALookupThen` before the second.
 
-**A regression that is still open.** The tester of this fix fetched 24 busy keys in two shares of one group from TypeScript, with a round trip of 100 ms. All three calls failed at the deadline of 10 s, where they had taken about 8 s. `Extracts.renew` likely keeps `renewedFor` after a renewal that succeeds, and should appoint a time only after one that failed. Java has the same logic. No test shows it. From reading alone, `Batcher.proposeFrom` may also drop what a full batch leaves in `due`.
+**A regression, since fixed.** The tester of this fix fetched 24 busy keys in two shares of one group from TypeScript, with a round trip of 100 ms. All three calls failed at the deadline of 10 s, where they had taken about 8 s. Both clients kept `renewedFor` after a renewal that succeeded, and so took the round trips for further keys for lateness. They now appoint a time only after one that failed. `SmallCallsTest.aFarFetchOfBusyKeysInTwoSharesWaitsForNoAppointmentInVain` failed before that. From reading alone, `Batcher.proposeFrom` may also drop what a full batch leaves in `due`.

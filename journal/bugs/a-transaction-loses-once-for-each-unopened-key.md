@@ -4,7 +4,7 @@ Reports: a tester. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the clients.
 
-**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, can be aborted as a conflict on a slow link or a busy machine.
+**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, can be aborted as a conflict on a slow link or a busy machine, so read them with `getAll`.
 
 **How it showed.** A transaction read 200 keys of an unopened share, each of which was written once a second. In both clients it was aborted as `CONFLICT` after 10 s.
 

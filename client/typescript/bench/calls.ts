@@ -1,4 +1,4 @@
-import { Hawser, type Share, type Snapshot, type Transaction } from '../src/index.js';
+import { Hawser, type ReadContext, type Share, type Snapshot, type Transaction } from '../src/index.js';
 
 const ROWS_PER_COMMIT = 10_000;
 const LIVE_QUERIES = 5000;
@@ -41,6 +41,14 @@ class Calls {
     const first = share.map('boxes').withShape(BOX);
     await this.#fill('map: put all', (tx, i) => first.put(tx, key(i), box(i)));
     share.close();
+    const remote = (await this.hawser.remote(share.name)).map('boxes').withShape(BOX);
+    await this.#fetch('unopened map: get', (now, turn) => remote.get(now, key(turn % this.size)));
+    const some = Array.from({ length: 300 }, () => this.#anyKey());
+    await this.#fetch('unopened map: get 300', (now) => remote.getAll(now, some));
+    await this.#fetch('unopened map: size', (now) => remote.size(now));
+    await this.#time('history of one key', 1, async () => {
+      for await (const commit of this.hawser.history(share.name, { collection: 'boxes', key: key(0) })) void commit;
+    });
     await this.#time('open all', 1, () => this.hawser.open(share.name));
     const boxes = this.hawser.snapshot().share(share.name).map('boxes').withShape(BOX);
     await this.#read('map: get', (now) => boxes.get(now, this.#anyKey()));
@@ -95,6 +103,7 @@ class Calls {
     await this.#fill('list: append all', (tx, i) => jobs.append(tx, key(i), box(i)));
     await this.#read('list: get', (now) => jobs.get(now, this.#anyKey()));
     await this.#read('list: size', (now) => jobs.size(now));
+    await this.#read('list: slice 50', (now) => jobs.slice(now, random(this.size), 50));
     await this.#read('list: all entries', (now) => jobs.entries(now));
     await this.#commit('list: commit an insertion', (tx, i) => jobs.insertAfter(tx, this.#anyKey(), `new${i}`, box(i)));
     await this.#commit('list: commit a move', (tx) => jobs.moveBefore(tx, 'new0', this.#anyKey()));
@@ -117,6 +126,10 @@ class Calls {
 
   #read(name: string, call: (now: Snapshot) => unknown): Promise<void> {
     return this.#time(name, 200 * MOST_COMMITS, () => call(this.hawser.snapshot()));
+  }
+
+  #fetch(name: string, block: (now: ReadContext, turn: number) => unknown): Promise<void> {
+    return this.#time(name, MOST_COMMITS, (turn) => this.hawser.fetch((now) => block(now, turn)));
   }
 
   #commit(name: string, body: Body): Promise<void> {

@@ -132,7 +132,7 @@ export class Engine implements ConnectionListener, ShortcutListener {
       case 'holdBack':
         return this.calls.admission.holdBack();
       case 'switched':
-        return this.calls.onVersion(message.version);
+        return this.#onVersion(message.version);
       case 'commitLimit':
         this.calls.commitLimit = message.bytes;
         return;
@@ -212,8 +212,13 @@ export class Engine implements ConnectionListener, ShortcutListener {
     this.tickListeners.notify();
   }
 
-  #onWelcome({ owner, commitLimit, version = 0 }: Incoming<'welcome'>): void {
+  #onVersion(version: number): void {
+    this.requests.version = version;
     this.calls.onVersion(version);
+  }
+
+  #onWelcome({ owner, commitLimit, version = 0 }: Incoming<'welcome'>): void {
+    this.#onVersion(version);
     this.calls.commitLimit = commitLimit;
     this.ids.onWelcome(owner);
     const held = new Set(this.views.wantedShares);

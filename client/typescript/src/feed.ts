@@ -51,6 +51,12 @@ export const consumersIn = ({ history, consumers, lagsMicros }: Incoming<'consum
     lagMs: lagsMicros[index]! / 1000,
   }));
 
+/** What a search of the history wants. Its pages lack most other changes. */
+interface Search {
+  readonly collection?: string;
+  readonly key?: string;
+}
+
 /**
  * A named consumer's way through the cluster's history. It gives every commit to the shares of a pattern, whole and in order, and never
  * leaves one out in silence. It holds nothing open. A position is the same text as in Java, and those of one cluster sort as their commits do.
@@ -59,6 +65,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
   readonly #requests: Requests;
   readonly #deadlineMs: number;
   readonly #origin: symbol;
+  readonly #search: Search;
   /** The cluster in which the history began. */
   readonly #cluster: string;
   readonly #consumer: ConsumerEntry;
@@ -71,7 +78,14 @@ export class Feed implements AsyncIterable<FeedBatch> {
   #isReading = false;
 
   /** @internal */
-  constructor(requests: Requests, deadlineMs: number, opened: Incoming<'consumers'>, origin: symbol) {
+  constructor(
+    requests: Requests,
+    deadlineMs: number,
+    opened: Incoming<'consumers'>,
+    origin: symbol,
+    search: Search = {},
+  ) {
+    this.#search = search;
     this.#origin = origin;
     this.#requests = requests;
     this.#deadlineMs = deadlineMs;
@@ -183,7 +197,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
     const [{ name, pattern }, maxBytes, startMs] = [this.#consumer, this.#pageBytes, performance.now()];
     this.#pageBytes = Math.max(LEAST_PAGE_BYTES, maxBytes / 4);
     const reply = await this.#requests.ask(
-      { kind: 'readFeed', pattern, after: this.#received, maxBytes },
+      { kind: 'readFeed', pattern, after: this.#received, maxBytes, ...this.#search },
       this.#deadlineMs,
     );
     if (performance.now() - startMs < QUICK_MS) this.#pageBytes = Math.min(MOST_PAGE_BYTES, 2 * maxBytes);

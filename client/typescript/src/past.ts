@@ -10,10 +10,11 @@ import {
   withoutGeneration,
 } from './feed-commit.js';
 import { Feed, nameOf } from './feed.js';
-import type { Key } from './kernel/keys.js';
+import { type Key, MAX_KEY_BYTES } from './kernel/keys.js';
 import { Reader } from './kernel/reader.js';
 import { put, remove, type Tree } from './kernel/tree.js';
 import { applyChange, readChange } from './kernel/writes.js';
+import { revived } from './values/types.js';
 import { ShareCopy } from './view/share-copy.js';
 import { ShareIdentity } from './view/share-identity.js';
 import { Snapshot } from './view/snapshot.js';
@@ -42,6 +43,12 @@ export interface HistoryQuery {
 }
 
 const after = (time: number): HistoryPosition => ({ commit: endOfTime(time), part: LAST_PART });
+
+/** A text that no key could have is left to the comparison here. */
+function sendable(parts: readonly unknown[]): string {
+  const text = parts.map((part) => String(revived(part))).join(' ');
+  return text.length > MAX_KEY_BYTES || /\p{Surrogate}/u.test(text) ? '' : text;
+}
 
 class PastSnapshot extends Snapshot {
   readonly #initialAgeMs: number;
@@ -97,6 +104,7 @@ export class Past {
         consumers,
       },
       this.origin,
+      { collection: sendable([collection ?? '']), key: sendable([key ?? ''].flat()) },
     );
     const matches = (change: FeedChange) =>
       (collection === undefined || change.collection === collection) && (key === undefined || change.hasKey(key));

@@ -15,6 +15,11 @@ import type { ShareIdentity } from '../view/share-identity.js';
 import { KeyTypeCheck } from './key-type.js';
 import { ObjectWriter } from './object-writer.js';
 
+export function requireSlice(from: number, count: number): void {
+  if (!Number.isSafeInteger(from) || from < 0 || !(Number.isSafeInteger(count) || count === Infinity) || count < 0)
+    throw new RangeError(`A slice cannot have ${count} elements from index ${from}.`);
+}
+
 /** What all collections have in common: a share, and a prefix in it. A collection holds no data, and is cheap to make. */
 export abstract class SharedCollection extends Handle {
   readonly share: string;
@@ -95,6 +100,16 @@ export abstract class SharedCollection extends Handle {
   protected getObject<V>(context: ReadContext, key: Key): V | undefined {
     const object = this.reader(context).get(key);
     return object && this.read<V>(context, { key, object });
+  }
+
+  protected getObjects<K, V>(context: ReadContext, stored: ReadonlyMap<K, Key>): Map<K, V> {
+    const reader = this.reader(context);
+    reader.loadAll?.([...stored.values()]);
+    const entries = [...stored].flatMap(([name, key]) => {
+      const object = reader.get(key);
+      return object ? { name, key, object } : [];
+    });
+    return new Map(this.readAll<V>(context, entries).map((value, i) => [entries[i]!.name, value]));
   }
 
   protected readAll<V>(context: ReadContext, entries: readonly Entry[]): V[] {

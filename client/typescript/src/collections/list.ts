@@ -1,13 +1,14 @@
 import type { UpdateResult } from '../compute/results.js';
 import type { Update } from '../compute/update.js';
 import { KeyOccupiedError } from '../errors.js';
-import { type Key, type KeyRange, textOfKey, withPrefix } from '../kernel/keys.js';
+import { type Key, type KeyRange, successor, textOfKey, withPrefix } from '../kernel/keys.js';
+import { entryAt } from '../kernel/tree.js';
 import type { Where, Write } from '../kernel/writes.js';
 import type { Transaction } from '../transaction/transaction.js';
 import { checkedKey, describeKey, encodeString, Kind, ListPart } from '../values/collection-keys.js';
 import { type AnyShape, type Layout, layoutOf, type Shape, type ValueOf } from '../values/shape.js';
 import type { ReadContext } from '../view/read-context.js';
-import { SharedCollection } from './collection.js';
+import { requireSlice, SharedCollection } from './collection.js';
 import { elementsAfter, positionsOf } from './list-order.js';
 import type { ShareIdentity } from '../view/share-identity.js';
 
@@ -95,6 +96,24 @@ export class SharedList<V> extends SharedCollection {
       return objects.has(key) ? { id, key, object: objects.get(key)! } : [];
     });
     return new Map(this.readAll<V>(context, entries).map((value, i) => [entries[i]!.id, value]));
+  }
+
+  /** Returns up to `count` elements from an index on, as `entries` would. It reads their values, and the order up to the last of them. */
+  slice(context: ReadContext, from: number, count: number): Map<string, V> {
+    requireSlice(from, count);
+    const ids = this.#idsFrom(context, from, count);
+    return this.getObjects(context, new Map(ids.map((id) => [id, this.#valueKey(id)])));
+  }
+
+  #idsFrom(context: ReadContext, from: number, count: number): string[] {
+    const [reader, positions] = [this.reader(context), positionsOf(this.prefix)];
+    if (count === 0) return [];
+    if (reader.writesTo(this.prefix).length > 0) return this.ids(context).slice(from, from + count);
+    reader.load?.({ ...positions, limit: from + count < 2 ** 31 ? from + count : Infinity, backwards: false });
+    const start = entryAt(reader.tree, positions, from)?.key;
+    reader.dependOn(start === undefined ? positions : { ...positions, to: successor(start) });
+    const part = start === undefined ? [] : reader.scan({ ...positions, from: start }, count);
+    return elementsAfter(reader.tree, this.prefix, part, []).map(textOfKey);
   }
 
   size(context: ReadContext): number {

@@ -64,6 +64,12 @@ export class SharedMap<K, V> extends SharedCollection {
     return value;
   }
 
+  /** Returns the entries that these keys have, in the order given. In a share that is not open, they take one round trip together. */
+  getAll(context: ReadContext, keys: Iterable<K>): Map<K, V> {
+    if (typeof keys === 'string') throw new TypeError('getAll takes a list of keys, and not one string.');
+    return this.getObjects(context, new Map(Array.from(keys, (key) => [key, this.#encode(key)])));
+  }
+
   has(context: ReadContext, key: K): boolean {
     return this.reader(context).get(this.#encode(key)) !== undefined;
   }

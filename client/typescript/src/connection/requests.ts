@@ -1,7 +1,7 @@
 import { errorFor, RefusedError } from '../errors.js';
 import { utf8 } from '../kernel/keys.js';
 import { refused } from '../outcomes.js';
-import { encode, type Question } from '../wire/to-gateway.js';
+import { encode, type Question, VERSION } from '../wire/to-gateway.js';
 import type { Incoming, Problem } from '../wire/to-process.js';
 import type { Connection } from './connection.js';
 import { after } from './moment.js';
@@ -60,6 +60,8 @@ export function requireSendable(names: readonly string[]): void {
 
 /** The requests that await their one reply. Each is repeated in every new session, and after a passing problem. */
 export class Requests {
+  /** The session's version of the protocol, or 0 if it is the oldest. */
+  version = 0;
   readonly #byNumber = new Map<number, Request>();
   #lastNumber = 0;
 
@@ -73,7 +75,7 @@ export class Requests {
   ): number {
     const request = (this.#lastNumber = (this.#lastNumber % 0x7fffffff) + 1);
     // What cannot be encoded fails here, even without a session, and is not kept for the next one.
-    const message = encode({ ...question, request });
+    const message = encode({ ...this.#asSpoken(question), request });
     this.#byNumber.set(request, { question, onEnd: onEnd as Request['onEnd'], isWanted, isDueAgain: false });
     this.connection.send(message);
     return request;
@@ -130,9 +132,16 @@ export class Requests {
     this.#repeat(number, request);
   }
 
+  /** A gateway of the oldest version cannot pass over optional fields. */
+  #asSpoken(question: Question): Question {
+    return question.kind === 'readFeed' && this.version <= VERSION
+      ? { ...question, collection: '', key: '' }
+      : question;
+  }
+
   #repeat(number: number, request: Request): void {
     request.isDueAgain = false;
-    const order = { ...request.question, request: number };
+    const order = { ...this.#asSpoken(request.question), request: number };
     this.connection.send(request.ticket ? { kind: 'confirm', ticket: request.ticket, order } : order);
   }
 

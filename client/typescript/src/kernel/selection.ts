@@ -16,6 +16,14 @@ export const allOf = (span: Span): Selection => ({
   backwards: false,
 });
 
+export const ofKeys = (rising: readonly Key[]): Selection => ({
+  from: rising[0]!,
+  to: successor(rising.at(-1)!),
+  limit: rising.length,
+  backwards: false,
+  keys: rising,
+});
+
 /** Returns the part of the range that a walk has seen when it stops at the key. */
 export const through = ({ from, to, backwards }: Selection, key: Key): KeyRange =>
   backwards ? { from: key, to } : { from, to: successor(key) };

@@ -67,6 +67,16 @@ export function scan(tree: Tree, range: KeyRange, limit = Infinity): Entry[] {
 
 export const count = (tree: Tree, range: KeyRange): number => countBelow(tree, range.to) - countBelow(tree, range.from);
 
+/** Returns the entry of the range that has so many before it, if the range is that long. */
+export function entryAt(tree: Tree, range: KeyRange, index: number): Entry | undefined {
+  let before = countBelow(tree, range.from) + index;
+  while (tree && before !== size(tree.left)) {
+    if (before < size(tree.left)) tree = tree.left;
+    else [before, tree] = [before - size(tree.left) - 1, tree.right];
+  }
+  return tree && tree.key < range.to ? tree : undefined;
+}
+
 function countBelow(tree: Tree, key: Key): number {
   if (!tree) return 0;
   return key <= tree.key ? countBelow(tree.left, key) : size(tree.left) + 1 + countBelow(tree.right, key);

@@ -1,7 +1,8 @@
 import { after } from '../connection/moment.js';
 import type { Requests } from '../connection/requests.js';
 import { NoSuchShareError, RefusedError, ShareDeletedError } from '../errors.js';
-import { allOf, type Selection } from '../kernel/selection.js';
+import { contains, type Span, successor } from '../kernel/keys.js';
+import { allOf, ofKeys, type Selection } from '../kernel/selection.js';
 import { entryOf } from '../kernel/maps.js';
 import { ShareIdentity } from '../view/share-identity.js';
 import type { Incoming } from '../wire/to-process.js';
@@ -12,6 +13,10 @@ export const NOTHING = allOf('');
 const MAX_PLACES = 16_384;
 /** A gateway sets memory aside for each request. */
 const MOST_EARLY_REQUESTS = 256;
+const MOST_BATCHES = 32;
+/** One answer has room for so many objects of 1 KB. */
+const KEYS_IN_A_BATCH = 128;
+const KEY_BYTES_IN_A_BATCH = 16 << 10;
 /** A gateway takes a time that lies over two seconds ahead for the present. */
 const MOST_NOTICE_MICROS = 1_800_000;
 
@@ -32,8 +37,21 @@ export type Response = 'answer' | 'refusal' | 'silence';
 export const isOutage = (failure: unknown): boolean => failure instanceof RefusedError && failure.reason !== 'denied';
 
 const labelOf = ({ name, generation }: ShareIdentity): string => `${generation}/${name}`;
-const labelOfNeed = ({ share, selection: { from, to, limit, backwards } }: Need): string =>
-  JSON.stringify([labelOf(share), from, to, limit, backwards]);
+const labelOfNeed = ({ share, selection: { from, to, limit, backwards, keys } }: Need): string =>
+  JSON.stringify([labelOf(share), from, to, limit, backwards, keys]);
+
+/** Splits a need of many keys into those that are asked for together. The run comes back for any that are left. */
+function batchesOf(need: Need): Need[] {
+  const { keys } = need.selection;
+  if (!keys) return [need];
+  const batches: Need[] = [];
+  for (let from = 0, to = 0; from < keys.length && batches.length < MOST_BATCHES; from = to) {
+    for (let bytes = 0; to < keys.length && to - from < KEYS_IN_A_BATCH && bytes < KEY_BYTES_IN_A_BATCH; to++)
+      bytes += keys[to]!.length;
+    batches.push({ ...need, selection: ofKeys(keys.slice(from, to)) });
+  }
+  return batches;
+}
 
 /** Sends a connection's fetches, and remembers the places of their shares, so that a blind write needs none. */
 export class Fetcher {
@@ -116,7 +134,7 @@ export interface Fetched {
   readonly copy: PartialCopy;
   place: Place | undefined;
   /** What each later read that needs more of the share meets: why it cannot be read, or objects that have been written since the time. */
-  setback?: Error | Incoming<'fetched'>;
+  setback?: Error | Span[];
 }
 
 /** All that has been fetched as of one time. A run cannot wait, so it ends when it lacks something, and starts again once that has come. */
@@ -130,7 +148,7 @@ export class Extracts {
   readonly #arrivedEarly: [Need, Incoming<'fetched'> | Error][] = [];
   #newest = 0;
   #isWhollyRenewed = false;
-  /** The time for which everything was last asked again, or 0. */
+  /** The time for which everything was last asked again, or 0 once that has succeeded. */
   #renewedFor = 0;
 
   /** @param latest whether the answers must hold every confirmed commit. The first of them then raise the time as far as they all hold */
@@ -151,7 +169,7 @@ export class Extracts {
 
   /** Tells whether none of the answers is stale. It rejects only in an outage. */
   async fetch(lacked: readonly Need[], timeoutMs: number): Promise<boolean> {
-    const needs = lacked.flatMap((need) => (this.#gapAt(need) ? this.#allGapsWith(need) : need));
+    const needs = lacked.flatMap((need) => (this.#gapAt(need) ? this.#allGapsWith(need) : batchesOf(need)));
     const expected = needs.map(labelOfNeed).filter((label) => this.#likely.delete(label) || this.#early.has(label));
     if (expected.length > 0) this.#askEarly(timeoutMs);
     const answers = await Promise.all(
@@ -243,7 +261,9 @@ export class Extracts {
       keeps && this.#holds(answer) ? answer : this.#ask(need, timeoutMs),
     );
     const needs = former.map(([need]) => need);
-    return this.#takeAll(needs, await Promise.all(answers));
+    const allHold = this.#takeAll(needs, await Promise.all(answers));
+    if (allHold) this.#renewedFor = 0;
+    return allHold;
   }
 
   #holds({ extract: { since, through } }: Incoming<'fetched'>): boolean {
@@ -267,8 +287,10 @@ export class Extracts {
     fetched.place = answer;
     if (need.selection === NOTHING) return true;
     const holds = this.#holds(answer);
-    if (holds) fetched.copy.add(answer.extract.range, answer.extract.objects, answer.extract.sample);
-    else fetched.setback = answer;
+    const { range, objects, sample } = answer.extract;
+    const keys = need.selection.keys?.filter((key) => contains(range, key));
+    if (holds) fetched.copy.add(range, objects, sample, keys);
+    else fetched.setback = keys ?? [range.to === successor(range.from) ? range.from : range];
     return holds;
   }
 }

@@ -1,5 +1,5 @@
-import { type Key, type KeyRange, type Span, successor } from '../kernel/keys.js';
-import { allOf, type Selection } from '../kernel/selection.js';
+import { type Key, type KeyRange, rangeOf, type Span } from '../kernel/keys.js';
+import { allOf, ofKeys, type Selection } from '../kernel/selection.js';
 import { type Entry, put, scan } from '../kernel/tree.js';
 import type { OtherForms } from '../transaction/other-forms.js';
 import { ShareWriter } from '../transaction/share-writer.js';
@@ -29,25 +29,27 @@ export class RemoteWriter extends ShareWriter {
   }
 
   override load(selection: Selection): void {
-    const { copy, setback } = this.fetched;
-    const missing = copy.missingOf(selection);
+    const missing = this.fetched.copy.missingOf(selection);
     if (!missing) return;
     const { from, to, backwards } = selection;
     const known = backwards ? { from: missing.to, to } : { from, to: missing.from };
     const limit = selection.limit - (selection.limit === Infinity ? 0 : scan(this.tree, known, selection.limit).length);
     if (limit <= 0) return;
+    this.#endFor(known.from === known.to ? selection : { ...missing, limit, backwards });
+  }
+
+  override loadAll(keys: readonly Key[]): void {
+    const missing = [...new Set(keys.filter((key) => this.#isMissing(key)))].sort();
+    if (missing.length > 1) this.#endFor(ofKeys(missing));
+  }
+
+  #endFor(selection: Selection): never {
+    const { setback } = this.fetched;
     if (setback instanceof Error) throw setback;
-    if (setback) {
-      // It counts as read, so that a turn will claim it.
-      const { range } = setback.extract;
-      super.dependOn(range.to === successor(range.from) ? range.from : range);
-      this.lostOn = range.from;
-    } else {
-      this.need ??= {
-        share: this.base.identity,
-        selection: known.from === known.to ? selection : { ...missing, limit, backwards },
-      };
-    }
+    // What is stale counts as read, so that a turn will claim it.
+    for (const stale of setback ?? []) super.dependOn(stale);
+    if (setback) this.lostOn = rangeOf(setback[0]!).from;
+    else this.need ??= { share: this.base.identity, selection };
     throw new Error('This run has ended, to fetch what it reads. A body must not catch this.');
   }
 

@@ -12,6 +12,7 @@ import type { KeptPlaces } from './kept-places.js';
 import type { Lines } from './lines.js';
 import type { LossRates } from './loss-rates.js';
 import type { Reruns } from './reruns.js';
+import type { Wakeups } from './wakeups.js';
 import type { WriteOrder } from './write-order.js';
 
 /** What a call may use of all that a connection's calls share. `Calls` keeps it, and describes each part. */
@@ -26,6 +27,7 @@ export interface CallContext {
   readonly lines: Lines;
   readonly places: KeptPlaces;
   readonly reruns: Reruns;
+  readonly wakeups: Wakeups;
   readonly order: WriteOrder;
   readonly lossRates: LossRates;
   readonly movedTo: Map<number, number>;

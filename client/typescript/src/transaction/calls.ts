@@ -22,6 +22,7 @@ import { Lines } from './lines.js';
 import { LossRates } from './loss-rates.js';
 import { RecentOutages } from './recent-outages.js';
 import { Reruns } from './reruns.js';
+import { Wakeups } from './wakeups.js';
 import { WriteOrder } from './write-order.js';
 
 const MAX_CALLS = 100_000;
@@ -39,6 +40,7 @@ export class Calls implements CallContext {
   readonly lines = new Lines(this.#outages);
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
+  readonly wakeups = new Wakeups();
   readonly order = new WriteOrder();
   readonly fetcher: Fetcher;
   readonly lossRates = new LossRates();

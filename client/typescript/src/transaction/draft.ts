@@ -192,6 +192,10 @@ export class Draft extends TrackedReads implements Transaction {
     return this.remoteWriters.some(({ need, lostOn }) => need || lostOn !== undefined);
   }
 
+  get writesItsReads(): boolean {
+    return this.shareWriters.some((writer) => writer.toPart().writes.some(({ key }) => writer.hasRead(key)));
+  }
+
   get shareWriters(): ShareWriter[] {
     return [...this.writers.values()];
   }

@@ -50,6 +50,9 @@ export abstract class ShareReader extends Handle {
   /** Ends the run unless the tree has the selected objects, as it always does if the share is open. */
   load?(selection: Selection): void;
 
+  /** Does the same for some keys of one collection. */
+  loadAll?(keys: readonly Key[]): void;
+
   /** Returns the reader's own writes so far that name the key. */
   abstract writesTo(key: Key): readonly Write[];
 

@@ -128,7 +128,7 @@ export type ToGateway =
   | { kind: 'confirm'; ticket: Uint8Array; order: ToGateway }
   | { kind: 'keep'; request: number; names: readonly string[] }
   | { kind: 'openFeed'; request: number; consumer: string; pattern: string; fromNow: boolean }
-  | { kind: 'readFeed'; request: number; pattern: string; after: values.HistoryPosition; maxBytes: number }
+  | { kind: 'readFeed'; request: number; pattern: string; after: values.HistoryPosition; maxBytes: number; collection?: string; key?: string }
   | { kind: 'keepPosition'; request: number; consumer: string; serial: number; position: values.HistoryPosition }
   | { kind: 'listConsumers'; request: number }
   | { kind: 'removeConsumer'; request: number; consumer: string; serial: number }
@@ -334,6 +334,10 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
       return out;
     }
     case 'readFeed': {
+      optionals.write(out, [
+        [1, value.collection ? (out) => out.string(value.collection!) : undefined],
+        [2, value.key ? (out) => out.string(value.key!) : undefined],
+      ]);
       out.byte(81);
       out.varint(value.request);
       out.string(value.pattern);

@@ -63,6 +63,12 @@ public interface SharedList<V> extends SharedCollection {
     /** Returns the values by id, as a map that cannot be changed and iterates in list order. */
     Map<String, V> entries(ReadContext context);
 
+    /**
+     * Returns up to {@code count} elements from an index on, as {@link #entries} would. Reads their values, and the order up to the last of
+     * them.
+     */
+    Map<String, V> slice(ReadContext context, int from, int count);
+
     /** Returns the values in list order. */
     List<V> values(ReadContext context);
 

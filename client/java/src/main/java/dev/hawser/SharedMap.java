@@ -1,5 +1,6 @@
 package dev.hawser;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -20,6 +21,9 @@ public interface SharedMap<K, V> extends SharedCollection {
      * @throws java.util.NoSuchElementException if there is none
      */
     V require(ReadContext context, K key);
+
+    /** Returns the entries that these keys have, in the order given. In a share that is not open, they take one round trip together. */
+    Map<K, V> getAll(ReadContext context, Collection<? extends K> keys);
 
     /** Returns whether the key has a value. */
     boolean containsKey(ReadContext context, K key);

@@ -45,6 +45,19 @@ public record RecordedChange(
         return wanted instanceof String text ? hasText(text) : hasKey(wanted.getClass(), wanted);
     }
 
+    /** Returns a text that holds each stored part of a key which {@link #hasKey} takes. */
+    public static String textHolding(Object wanted) {
+        return wanted instanceof String text
+                ? text
+                : partsOf(wanted.getClass(), wanted).toString();
+    }
+
+    private static <K> List<?> partsOf(Class<K> type, Object wanted) {
+        KeyClass<K> keys = KeyClass.of(type);
+        var any = CollectionKey.of("k", CollectionKind.mapOf(keys.stored()));
+        return any.partsOf(keys.store(any, type.cast(wanted)));
+    }
+
     /** The letters of a UUID may be capitals. */
     private boolean hasText(String wanted) {
         String own = key();

@@ -11,6 +11,7 @@ import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKind;
@@ -111,14 +112,39 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
         ShareReader reader = reader(context);
         // One range is less to send and to check than a key for each element.
         reader.dependOn(keys.entries());
+        return entriesOf(reader, ids(context));
+    }
+
+    private Map<String, V> entriesOf(ShareReader reader, List<String> ids) {
         Map<String, V> entries = new LinkedHashMap<>();
-        for (String id : ids(context)) {
+        for (String id : ids) {
             V value = mapper.get(reader, keys.keyOf(id));
             if (value != null) {
                 entries.put(id, value);
             }
         }
         return ReadOnly.map(entries);
+    }
+
+    @Override
+    public Map<String, V> slice(ReadContext context, int from, int count) {
+        if (from < 0 || count < 0) {
+            throw new IllegalArgumentException("A slice cannot have %d elements from index %d.".formatted(count, from));
+        }
+        if (count == 0) {
+            return Map.of();
+        }
+        ShareReader reader = reader(context);
+        reader.load(new Selection(positions, (int) Math.min(Integer.MAX_VALUE, (long) from + count), false));
+        Key start = reader.pages().keyAt(positions, from);
+        reader.dependOn(start == null ? positions : new KeyRange(positions.from(), start.successor()));
+        List<String> ids = start == null
+                ? List.of()
+                : reader.select(new Selection(new KeyRange(start, positions.to()), count, false)).stream()
+                        .map(position -> idIn(position.getValue()))
+                        .toList();
+        reader.loadAll(ids.stream().map(keys::keyOf).toList());
+        return entriesOf(reader, ids);
     }
 
     @Override

@@ -20,6 +20,7 @@ import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.ReadOnly;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,19 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
             throw new NoSuchElementException("There is no " + ref(key) + ".");
         }
         return value;
+    }
+
+    @Override
+    public Map<K, V> getAll(ReadContext context, Collection<? extends K> wanted) {
+        reader(context).loadAll(wanted.stream().map(this::store).toList());
+        Map<K, V> entries = new LinkedHashMap<>();
+        for (K key : wanted) {
+            V value = get(context, key);
+            if (value != null) {
+                entries.put(key, value);
+            }
+        }
+        return ReadOnly.map(entries);
     }
 
     @Override

@@ -71,6 +71,24 @@ public final class Pages {
         return objects;
     }
 
+    /** Returns the key of a range that has so many before it, or null if the range is shorter. It passes over whole pages. */
+    public @Nullable Key keyAt(KeyRange range, int index) {
+        var walk = new PageWalk(byBound, range.from());
+        Key from = range.from();
+        int left = index;
+        for (int here; (here = countIn(walk.page(), range)) <= left; left -= here) {
+            from = walk.end();
+            if (from.compareTo(range.to()) >= 0 || !walk.advance()) {
+                return null;
+            }
+        }
+        PageCursor cursor = scan(new KeyRange(from, range.to()));
+        for (; left >= 0; left--) {
+            cursor.next();
+        }
+        return cursor.key();
+    }
+
     private static int countIn(byte @Nullable [] page, KeyRange range) {
         return page == null ? 0 : Page.countBelow(page, range.to()) - Page.countBelow(page, range.from());
     }

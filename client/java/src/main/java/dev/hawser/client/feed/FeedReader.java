@@ -47,6 +47,11 @@ public final class FeedReader implements Feed {
 
     private volatile int pageBytes = LEAST_PAGE_BYTES;
 
+    /** What a search wants, as {@link ToGateway.ReadFeed} has it. */
+    private String collection = "";
+
+    private String key = "";
+
     FeedReader(Feeds feeds, ToProcess.Consumers opened) {
         this.feeds = feeds;
         keyNotes = new KeyNotes(feeds);
@@ -55,6 +60,12 @@ public final class FeedReader implements Feed {
         presentAtOpening = opened.time();
         delivered = consumer.position();
         received = delivered;
+    }
+
+    FeedReader searchingFor(String collection, String key) {
+        this.collection = collection;
+        this.key = key;
+        return this;
     }
 
     @Override
@@ -88,7 +99,12 @@ public final class FeedReader implements Feed {
             HistoryPosition after = received;
             long startMicros = feeds.loop().nowMicros();
             asked = feeds.asker()
-                    .ask(number -> new ToGateway.ReadFeed(number, consumer.pattern(), after, maxBytes), ToProcess.class)
+                    .ask(
+                            number -> feeds.speaks().test(ToGateway.ReadFeed.SEARCH_VERSION)
+                                    ? new ToGateway.ReadFeed(
+                                            number, consumer.pattern(), after, maxBytes, collection, key)
+                                    : new ToGateway.ReadFeed(number, consumer.pattern(), after, maxBytes),
+                            ToProcess.class)
                     .whenComplete((reply, failure) -> {
                         boolean isQuick = feeds.loop().nowMicros() - startMicros < QUICK_MICROS;
                         pageBytes = isQuick

@@ -1,5 +1,7 @@
 package dev.hawser.client.feed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hawser.Feed;
 import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
@@ -7,6 +9,7 @@ import dev.hawser.HistoryQuery;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Instant;
@@ -53,7 +56,11 @@ public final class HistorySearch {
                 : Math.min(present.latest(), waiter.await(() -> feeds.findEnd(end)));
         var consumer = new ConsumerEntry("history", 0, query.pattern(), 0, "", HistoryPosition.after(start));
         Feed feed = new FeedReader(
-                feeds, new ToProcess.Consumers(0, present.history(), readThrough, List.of(consumer), List.of(0L)));
+                        feeds,
+                        new ToProcess.Consumers(0, present.history(), readThrough, List.of(consumer), List.of(0L)))
+                .searchingFor(
+                        sendable(query.collection()),
+                        sendable(query.key() == null ? null : RecordedChange.textHolding(query.key())));
         Set<String> sharesWithMatches = new HashSet<>(List.of(query.pattern()));
         return Stream.iterate(
                         Optional.of(feed.next()),
@@ -73,6 +80,15 @@ public final class HistorySearch {
                             || commit.deletedShares().stream()
                                     .anyMatch(share -> query.key() == null || sharesWithMatches.contains(share));
                 });
+    }
+
+    /** A text that no key could have is left to the comparison here. */
+    private static String sendable(@Nullable String text) {
+        return text == null
+                        || text.length() > Key.MAX_BYTES
+                        || !UTF_8.newEncoder().canEncode(text)
+                ? ""
+                : text;
     }
 
     /** Throws if the span begins or ends before the history starts. */

@@ -6,7 +6,9 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,10 +35,26 @@ public final class PartialCopy {
         copy = ShareCopy.of(share.name(), share.generation(), Pages.EMPTY);
     }
 
-    public void add(Extract extract) {
-        copy = new ShareCopy(
-                copy.name(), copy.generation(), new Contents(copy.pages().with(extract.objects())), List.of());
-        fetched.add(extract.range());
+    public void add(Selection selection, Extract extract) {
+        Pages pages;
+        if (selection.keys().isEmpty()) {
+            pages = copy.pages().with(extract.objects());
+            fetched.add(extract.range());
+        } else {
+            // It may have other spellings of the keys too, which need not hold at its times.
+            Pages found = Pages.EMPTY.with(extract.objects());
+            List<Change> named = new ArrayList<>();
+            for (Key key :
+                    selection.keys().stream().filter(extract.range()::contains).toList()) {
+                fetched.add(Selection.of(key).range());
+                byte[] object = found.get(key);
+                if (object != null) {
+                    named.add(new Change.Put(key, object));
+                }
+            }
+            pages = copy.pages().with(named);
+        }
+        copy = new ShareCopy(copy.name(), copy.generation(), new Contents(pages), List.of());
         if (extract.objects().length() == 0) {
             samplesOfMisses.put(extract.range().from(), extract.sample());
         }
@@ -66,6 +84,15 @@ public final class PartialCopy {
     /** Returns the objects so far. It lacks those of the other ranges, which does not mean that there are none. */
     public ShareCopy copy() {
         return copy;
+    }
+
+    /** Returns those of the keys that have not been fetched, in order and each once. */
+    List<Key> missingOf(List<Key> keys) {
+        return keys.stream()
+                .filter(key -> !fetched.contains(key))
+                .sorted()
+                .distinct()
+                .toList();
     }
 
     /** Returns the selection's range from the first key that has not been fetched, or null if all have. */

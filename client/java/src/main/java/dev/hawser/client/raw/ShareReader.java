@@ -32,6 +32,9 @@ public interface ShareReader {
     /** Makes sure that {@link #pages} has the selected objects, as it always does if the share is open. */
     default void load(Selection selection) {}
 
+    /** Does the same for some keys of one collection, with as few round trips as it can. */
+    default void loadAll(List<Key> keys) {}
+
     /** Counts the span as read, for a caller that learns about it from {@link #pages}. */
     void dependOn(Span span);
 

@@ -135,6 +135,13 @@ public final class ShareWriter implements ShareReader {
         }
     }
 
+    @Override
+    public void loadAll(List<Key> keys) {
+        for (List<Key> missing = keys; remote != null && (missing = remote.copy.missingOf(missing)).size() > 1; ) {
+            fetchOnce(remote, Selection.ofKeys(missing));
+        }
+    }
+
     public boolean isRemote() {
         return remote != null;
     }

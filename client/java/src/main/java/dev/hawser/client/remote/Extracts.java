@@ -7,7 +7,9 @@ import dev.hawser.client.raw.Assumptions;
 import dev.hawser.client.raw.PartialCopy;
 import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.view.ShareHandle;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.lookup.Appointment;
 import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.wire.ToProcess;
@@ -59,6 +61,13 @@ public final class Extracts {
     /** A gateway sets memory aside for each request. */
     private static final int MOST_EARLY_REQUESTS = 256;
 
+    private static final int MOST_BATCHES = 32;
+
+    /** One answer has room for so many objects of 1 KB. */
+    private static final int KEYS_IN_A_BATCH = 128;
+
+    private static final int KEY_BYTES_IN_A_BATCH = 16 << 10;
+
     private final Fetcher fetcher;
     private final boolean latest;
     private final long patienceMicros;
@@ -80,7 +89,7 @@ public final class Extracts {
     private long time;
     private boolean isWhollyRenewed;
 
-    /** The time for which everything was last asked again, or 0. */
+    /** The time for which everything was last asked again, or 0 once that has succeeded. */
     private long renewedFor;
 
     /**
@@ -133,20 +142,39 @@ public final class Extracts {
             return Result.AWAITED;
         }
         if (!setbacks.containsKey(share)) {
-            List<Selection> gaps = gapAt(share, selection) == null ? List.of(selection) : allGapsIn(share, selection);
+            List<Selection> gaps = gapAt(share, selection) == null ? batchesOf(selection) : allGapsIn(share, selection);
             gaps.forEach(gap -> send(share, gap));
             if (!fetcher.awaitBriefly(answered())) {
                 return Result.AWAITED;
             }
             takeAnswers();
         }
-        return staleRangeIn(share) == null ? Result.ADDED : Result.STALE;
+        return staleIn(share).isEmpty() ? Result.ADDED : Result.STALE;
     }
 
-    /** Returns the range of the share that was found stale, or null. It throws why the share cannot be read, if it cannot. */
-    public @Nullable KeyRange staleRangeIn(ShareIdentity share) {
+    /** Splits a selection of many keys into those that are asked for together. The run comes back for any that are left. */
+    private static List<Selection> batchesOf(Selection selection) {
+        List<Key> keys = selection.keys();
+        List<Selection> batches = new ArrayList<>();
+        for (int from = 0, to = 0; from < keys.size() && batches.size() < MOST_BATCHES; from = to) {
+            for (int bytes = 0; to < keys.size() && to - from < KEYS_IN_A_BATCH && bytes < KEY_BYTES_IN_A_BATCH; to++) {
+                bytes += keys.get(to).length();
+            }
+            batches.add(Selection.ofKeys(keys.subList(from, to)));
+        }
+        return keys.isEmpty() ? List.of(selection) : batches;
+    }
+
+    /** Returns the keys or the range of the share that were found stale, if any. It throws why the share cannot be read, if it cannot. */
+    public List<? extends Span> staleIn(ShareIdentity share) {
         Request setback = setbacks.get(share);
-        return setback == null ? null : setback.get().extract().range();
+        if (setback == null) {
+            return List.of();
+        }
+        KeyRange range = setback.get().extract().range();
+        return setback.selection.keys().isEmpty()
+                ? List.of(range.to().equals(range.from().successor()) ? range.from() : range)
+                : setback.selection.keys().stream().filter(range::contains).toList();
     }
 
     /** Returns what completes once all requests have been answered, or have failed. */
@@ -171,17 +199,21 @@ public final class Extracts {
                     .min()
                     .orElse(time);
         }
+        boolean isRenewal = takenCount == 0;
         takenCount = requests.size();
         boolean allHold = true;
         for (Request request : answered) {
             ToProcess.Fetched fetched = request.get();
             handles.put(request.share, fetcher.note(request.share, fetched));
             if (fetched.extract().holdsAt(time)) {
-                copyOf(request.share).add(fetched.extract());
+                copyOf(request.share).add(request.selection, fetched.extract());
             } else if (!request.selection.equals(Fetcher.NOTHING)) {
                 setbacks.put(request.share, request);
                 allHold = false;
             }
+        }
+        if (isRenewal && allHold) {
+            renewedFor = 0;
         }
         return allHold;
     }

@@ -18,7 +18,6 @@ import dev.hawser.client.view.ShareHandle;
 import dev.hawser.client.view.View;
 import dev.hawser.client.view.Views;
 import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Selection;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -347,11 +346,11 @@ final class Draft implements RawTransaction {
                 }
                 throw stop(Stop.AWAITS_FETCH);
             }
-            KeyRange stale = remotes.extracts().staleRangeIn(share);
-            if (stale != null) {
+            var stale = remotes.extracts().staleIn(share);
+            if (!stale.isEmpty()) {
                 Touch touch = Objects.requireNonNull(touches.get(share.name()));
-                touch.writer.loseOn(stale.to().equals(stale.from().successor()) ? stale.from() : stale);
-                lostOn = new ShareKey(touch.share, stale.from());
+                stale.forEach(touch.writer::loseOn);
+                lostOn = new ShareKey(touch.share, stale.get(0).from());
                 throw stop(Stop.LOST);
             }
         }

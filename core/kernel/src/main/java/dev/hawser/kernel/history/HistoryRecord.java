@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,9 +113,14 @@ public record HistoryRecord(HistoryPosition position, Slice bytes, int stampStar
 
     /** Writes the record with only its changes to some shares, or nothing if it has none. */
     public void writeOnly(IntPredicate shares, ByteWriter out) {
+        writeChanges(next -> shares.test(next.share), out);
+    }
+
+    /** Writes the record with only the changes that pass a test, or nothing if none does. */
+    public void writeChanges(Predicate<Changes> test, ByteWriter out) {
         int start = out.size();
         for (Changes next = changes(); next.advance(); ) {
-            if (shares.test(next.share)) {
+            if (test.test(next)) {
                 if (out.size() == start) {
                     out.writeRaw(bytes.array(), bytes.offset(), changesStart - bytes.offset());
                 }

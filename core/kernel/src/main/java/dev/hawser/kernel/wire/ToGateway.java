@@ -7,6 +7,7 @@ import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
 import dev.hawser.codegen.Wire.Longer;
+import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.PlusOne;
 import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.codegen.Wire.Via;
@@ -254,11 +255,24 @@ public sealed interface ToGateway extends Message {
 
     /**
      * Asks for what follows a position, and is answered by {@code FeedPage} or {@code NotRetained}. With 0 bytes, the page ends at the
-     * position, and names the last commit before that.
+     * position, and names the last commit before that. A search may name a collection, and give a text that holds each part of a key. The page
+     * then lacks most other changes.
      */
     @Kind(81)
-    record ReadFeed(int request, String pattern, HistoryPosition after, int maxBytes)
-            implements ToGateway, FeedRequest {}
+    record ReadFeed(
+            int request,
+            String pattern,
+            HistoryPosition after,
+            int maxBytes,
+            @OptionalField(1) String collection,
+            @OptionalField(2) String key)
+            implements ToGateway, FeedRequest {
+        public static final int SEARCH_VERSION = 11;
+
+        public ReadFeed(int request, String pattern, HistoryPosition after, int maxBytes) {
+            this(request, pattern, after, maxBytes, "", "");
+        }
+    }
 
     /** Raises the position that the cluster keeps for a consumer. The answer is {@code Consumers}. */
     @Kind(82)

@@ -130,6 +130,14 @@ public final class Audit {
         Function<String, Share> shares =
                 share -> Objects.requireNonNull(client.remotes().get(share));
         CompletableFuture<Seen> fetched = client.hawser().fetchAsync(context -> {
+            // The lists of one share come by one fetch of several keys.
+            for (ListId list : of) {
+                var keys = of.stream()
+                        .filter(other -> other.share().equals(list.share()))
+                        .map(ListId::key)
+                        .toList();
+                var unused = Lists.in(shares.apply(list.share())).getAll(context, keys);
+            }
             List<Read> reads = of.stream()
                     .map(list -> Read.of(list, Lists.read(context, shares.apply(list.share()), list)))
                     .toList();

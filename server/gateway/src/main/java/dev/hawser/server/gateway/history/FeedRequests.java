@@ -41,7 +41,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             exchange.catalog.read(
                     false, exchange.routes.loop(), answer.after(directory -> tellOfRestore(read, directory)));
         } else if (request instanceof ToGateway.ReadFeed read) {
-            Pages.read(exchange, layout, read, answer.after(this::giveIfAllowed));
+            Pages.read(exchange, layout, read, answer.after(page -> giveIfAllowed(PageFilter.apply(read, page))));
         } else if (request instanceof ToGateway.FindTime find) {
             exchange.catalog.read(false, exchange.routes.loop(), answer.after(directory -> findTime(find, directory)));
         } else if (request instanceof ToGateway.FindEnd find) {

@@ -51,7 +51,8 @@ final class PageRoom {
         int reserved = wanted > LEAST_BYTES ? wanted : 0;
         int maxBytes = Math.min(read.maxBytes(), Math.max(wanted, LEAST_BYTES));
         reader.accept(
-                new ToGateway.ReadFeed(read.request(), read.pattern(), read.after(), maxBytes),
+                new ToGateway.ReadFeed(
+                        read.request(), read.pattern(), read.after(), maxBytes, read.collection(), read.key()),
                 Answer.of(
                         reply -> {
                             budget.giveBack(this, reserved);
