@@ -505,7 +505,7 @@ export class Connection {
       this.#addresses.rank(message.gateways, session.url);
     } else if (message.kind === 'pulse') {
       this.#closeFormer();
-      this.probes.onAnswered(message.probe);
+      this.probes.onAnswered(message.probe, (message.heldMicros ?? 0) / 1000);
       const askedAt = this.probes.sentAt(message.probe);
       if (askedAt) this.clusterTime = { time: message.time, askedAt };
       this.#unavailable = new Set(message.unavailable);

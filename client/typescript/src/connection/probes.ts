@@ -51,9 +51,10 @@ export class Probes {
     return this.#sentAt.get(probe);
   }
 
-  onAnswered(probe: number): void {
-    const sampleMs = this.sentAt(probe)?.elapsedMs();
-    if (sampleMs === undefined) return;
+  onAnswered(probe: number, heldMs: number): void {
+    const elapsedMs = this.sentAt(probe)?.elapsedMs();
+    if (elapsedMs === undefined) return;
+    const sampleMs = Math.max(0, elapsedMs - heldMs);
     this.expectedMs = 0;
     this.#latestAnswered = Math.max(this.#latestAnswered, probe);
     this.#quickestMs = Math.min(this.#quickestMs, sampleMs);

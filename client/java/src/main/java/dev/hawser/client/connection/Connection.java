@@ -492,7 +492,7 @@ public final class Connection {
             elected.forEach(listener::onNewLeader);
         } else if (message instanceof ToProcess.Pulse pulse) {
             closeFormer();
-            probes.onAnswered(pulse.probe(), loop.nowMicros());
+            probes.onAnswered(pulse.probe(), loop.nowMicros() - pulse.heldMicros());
             health.onPulse(pulse.unavailable());
             if (chooser != null) {
                 chooser.onPulse();

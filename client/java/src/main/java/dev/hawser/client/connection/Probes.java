@@ -55,13 +55,15 @@ public final class Probes {
                 : Math.max(0, nowMicros - sentAt[(int) (oldest % REMEMBERED)].monotonicMicros() - quickestMicros);
     }
 
-    void onAnswered(long number, long nowMicros) {
+    /** Takes the moment at which the answer would have come if the gateway had not held it. */
+    void onAnswered(long number, long atMicros) {
         latestAnswered = Math.max(latestAnswered, number);
         expectedMicros = 0;
         Moment sent = sentAt(number);
         if (sent != null) {
-            quickestMicros = Math.min(quickestMicros, nowMicros - sent.monotonicMicros());
-            roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = nowMicros - sent.monotonicMicros();
+            long tookMicros = Math.max(0, atMicros - sent.monotonicMicros());
+            quickestMicros = Math.min(quickestMicros, tookMicros);
+            roundTripsMicros[(int) (answered++ % roundTripsMicros.length)] = tookMicros;
         }
     }
 

@@ -204,13 +204,22 @@ public sealed interface ToProcess extends Message {
     }
 
     /**
-     * Answers a probe at once, to show that the link works both ways. One with the probe 0 shows that while probes are held up by an upload.
+     * Answers a probe, to show that the link works both ways. One with the probe 0 shows that while probes are held up by an upload.
      *
      * @param time as in {@link Welcome}
      * @param unavailable the session's shares whose group this gateway cannot reach
+     * @param heldMicros how long it has waited to share a frame's packet, which is no part of the round trip
      */
     @Kind(13)
-    record Pulse(long probe, long time, List<Integer> unavailable) implements ToProcess {}
+    record Pulse(
+            long probe,
+            long time,
+            List<Integer> unavailable,
+            @OptionalField(1) long heldMicros) implements ToProcess {
+        public Pulse(long probe, long time, List<Integer> unavailable) {
+            this(probe, time, unavailable, 0);
+        }
+    }
 
     /** Answers {@code Admin}, in JSON. */
     @Kind(14)

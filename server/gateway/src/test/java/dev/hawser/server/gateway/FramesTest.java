@@ -3,10 +3,15 @@ package dev.hawser.server.gateway;
 import static dev.hawser.server.gateway.Scene.add;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
+import dev.hawser.kernel.wire.ToProcess.Pulse;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
@@ -36,6 +41,67 @@ class FramesTest {
         assertThat(watcher.packets).hasSize(1);
         assertThat(watcher.entryTimes).containsExactly(first, second);
         assertThat(watcher.counters(yard)).isEqualTo(Map.of("a", 3L));
+    }
+
+    @Test
+    void theAnswerToARoutineProbeSharesAFramesPacketAndSaysHowLongItHasWaited() {
+        ScriptedProcess watcher = busyWatcher(Versions.CLIENT.newest());
+        long probe = watcher.probe();
+        long probedAtMicros = scene.loop.nowMicros();
+        while (watcher.packets.isEmpty()) {
+            scene.first.commit(yard, add("a", 1));
+            scene.runMillis(1);
+        }
+
+        assertThat(watcher.packets.get(0)).hasAtLeastOneElementOfType(FrameEnd.class);
+        Pulse pulse = watcher.takeOne(Pulse.class);
+        assertThat(pulse.probe()).isEqualTo(probe);
+        assertThat(pulse.heldMicros())
+                .isPositive()
+                .isCloseTo(scene.loop.nowMicros() - probedAtMicros, within(Micros.ofMillis(1)));
+    }
+
+    @Test
+    void aPulseWaitsNoLongerThanABeatIfNoFrameComes() {
+        ScriptedProcess watcher = busyWatcher(Versions.CLIENT.newest());
+        scene.runMillis(20);
+        watcher.probe();
+        scene.runMillis(20);
+
+        assertThat(watcher.take(Pulse.class)).hasSize(1);
+    }
+
+    @Test
+    void aProbeOutOfTurnIsAnsweredAtOnceAndInOrder() {
+        ScriptedProcess watcher = busyWatcher(Versions.CLIENT.newest());
+        long routine = watcher.probe();
+        long early = watcher.probe();
+
+        assertThat(watcher.take(Pulse.class)).extracting(Pulse::probe).containsExactly(routine, early);
+    }
+
+    @Test
+    void aProcessThatCannotBeToldOfTheWaitIsAnsweredAtOnce() {
+        ScriptedProcess watcher = busyWatcher(ToProcess.FIRST_VERSION_WITH_OPTIONAL_FIELDS - 1);
+        watcher.probe();
+
+        assertThat(watcher.take(Pulse.class)).hasSize(1);
+    }
+
+    /** Returns a process that gets a frame in each beat, and whose next probe is due. */
+    private ScriptedProcess busyWatcher(int version) {
+        var watcher = new ScriptedProcess(scene);
+        watcher.stopProbing();
+        watcher.say(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).speakingUpTo(version));
+        watcher.askToOpen(yard);
+        watcher.probe();
+        for (int millis = 0; millis < 250; millis++) {
+            scene.first.commit(yard, add("a", 1));
+            scene.runMillis(1);
+        }
+        watcher.take(Pulse.class);
+        watcher.packets.clear();
+        return watcher;
     }
 
     @Test

@@ -40,6 +40,12 @@ final class Cadence {
         return nowMicros - lastFrameAtMicros < beats * pacer.beatMicros() - pacer.beatMicros() * 3 / 4;
     }
 
+    /** Tells whether the last beat has brought a frame, and the gap to the next is no longer than this. */
+    boolean isFlowingWithin(long micros) {
+        long gapMicros = pacer.beatsPerFrame() * pacer.beatMicros() + pacer.beatMicros() / 4;
+        return gapMicros <= micros && loop.nowMicros() - lastFrameAtMicros <= gapMicros;
+    }
+
     boolean hasBeenQuiet() {
         return loop.nowMicros() - lastFrameAtMicros >= silence.microsOf(QUIET_TICKS);
     }

@@ -191,6 +191,11 @@ public final class FrameStream {
         probes.arrived(number, routes.hub().poll());
     }
 
+    /** Tells whether frames are flowing, and the beat will flush the outlet within so long. */
+    public boolean expectsFrameWithin(long micros) {
+        return watches && cadence.isFlowingWithin(micros);
+    }
+
     /** A new process has the view 0 until its first copy has arrived, so the lag counts from no earlier than the session's start. */
     public long lagMicros() {
         return open.size() == 0 || !watches ? 0 : Math.max(0, open.closed() - Math.max(view, startTime));

@@ -380,6 +380,7 @@ final class Connection implements Link.Listener {
 
     private void beforeFlush() {
         if (session != null) {
+            session.sendHeldPulse();
             session.frames().beforeFlush();
             // On a lane that is far behind, both the probes and the ticks wait in its queue.
             session.pulseIfProbesAreHeldUp(
@@ -447,9 +448,10 @@ final class Connection implements Link.Listener {
     private void tellOfGateways() {
         List<String> gateways = services.catalog().gateways();
         if (!gateways.equals(gatewaysTold)) {
-            gatewaysTold = gateways;
             outlet.send(new ToProcess.Gateways(gateways));
         }
+        // The very same list is compared at no cost.
+        gatewaysTold = gateways;
     }
 
     /** A session can outlast a rolling upgrade by months, and its process needs the new version for some of its checks. */

@@ -64,6 +64,9 @@ final class Session implements Caller, Fetches.Reader {
     private Identity identity;
     private long identifiedAtMicros;
     private long pulsedAtMicros;
+    private long lastProbe;
+    private long probedAtMicros;
+    private boolean holdsPulse;
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long announcedSilenceMicros;
     private long promptAgainAtMicros = Long.MIN_VALUE;
@@ -143,7 +146,7 @@ final class Session implements Caller, Fetches.Reader {
         } else if (message instanceof ToGateway.Probe probe) {
             announcedSilenceMicros = 0;
             frames.probed(probe.number());
-            pulse(probe.number());
+            answer(probe.number());
         } else if (message instanceof ToGateway.MayFallSilent notice) {
             announcedSilenceMicros = Math.min(notice.micros(), LONGEST_ANNOUNCED_SILENCE_MICROS);
         } else if (message instanceof ToGateway.Receipt receipt) {
@@ -206,11 +209,38 @@ final class Session implements Caller, Fetches.Reader {
         return walks ? frames.shares().count() / SHARES_PER_ITEM : 0;
     }
 
-    private void pulse(long probe) {
+    /** A pulse would be one packet in fourteen, so the answer to a routine probe waits for the frame that is about to leave. */
+    private void answer(long probe) {
+        sendHeldPulse();
+        long nowMicros = services.routes().loop().nowMicros();
+        long probeMicros = services.routes().silence().probeMicros();
+        boolean isRoutine = lastProbe > 0 && probe == lastProbe + 1 && nowMicros - probedAtMicros > probeMicros / 2;
+        lastProbe = probe;
+        probedAtMicros = nowMicros;
+        holdsPulse = isRoutine
+                && outlet.speaks(ToProcess.FIRST_VERSION_WITH_OPTIONAL_FIELDS)
+                && !services.lateness().isOverATick()
+                && frames.expectsFrameWithin(probeMicros / 5);
+        if (holdsPulse) {
+            pulsedAtMicros = nowMicros;
+        } else {
+            pulse(probe, 0);
+        }
+    }
+
+    /** Must be called before each flush of the outlet. */
+    void sendHeldPulse() {
+        if (holdsPulse) {
+            holdsPulse = false;
+            pulse(lastProbe, services.routes().loop().nowMicros() - probedAtMicros);
+        }
+    }
+
+    private void pulse(long probe, long heldMicros) {
         pulsedAtMicros = services.routes().loop().nowMicros();
         List<Integer> unavailable = frames.shares().unavailable();
         lacksShares = !unavailable.isEmpty();
-        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), unavailable));
+        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), unavailable, heldMicros));
         if (!shortcut && services.lateness().isOverworked()) {
             send(new ToProcess.HoldBack());
         }
@@ -226,7 +256,7 @@ final class Session implements Caller, Fetches.Reader {
                 && !shortcut
                 && services.routes().loop().nowMicros() - pulsedAtMicros
                         > services.routes().silence().lateProbeMicros()) {
-            pulse(0);
+            pulse(0, 0);
             leaseWords.onHeldUp();
         }
     }
