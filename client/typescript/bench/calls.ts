@@ -1,4 +1,4 @@
-import { Hawser, type ReadContext, type Share, type Snapshot, type Transaction } from '../src/index.js';
+import { Hawser, type ReadContext, type Share, type Snapshot, table, type Transaction } from '../src/index.js';
 
 const ROWS_PER_COMMIT = 10_000;
 const LIVE_QUERIES = 5000;
@@ -68,6 +68,11 @@ class Calls {
     await this.#commit('local index: commit find and put', (tx, i) =>
       boxes.put(tx, key(i), box(i + byVessel.find(tx, 'V0').size)),
     );
+
+    const heaviest = table(boxes, { orderBy: ({ weightKg }) => -weightKg, sums: { kg: ({ weightKg }) => weightKg } });
+    await this.#time('table: build all', 1, () => heaviest.size(this.hawser.snapshot()));
+    await this.#read('table: page of 50', (now) => heaviest.page(now, random(this.size), 50).map(({ value }) => value));
+    await this.#commit('table: commit sum and put', (tx, i) => boxes.put(tx, key(i), box(heaviest.sum(tx, 'kg'))));
 
     const queries = Array.from({ length: LIVE_QUERIES }, (_, i) =>
       this.hawser.liveQuery(

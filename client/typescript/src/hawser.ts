@@ -465,9 +465,8 @@ export class Hawser extends Handle {
     const live = new LiveQuery(query);
     let delivered: QueryResult<T> | undefined;
     const deliver = (result: QueryResult<T>) => {
-      const isSameFiltered =
-        result.value instanceof Map && Object.isFrozen(result.value) && result.value === delivered?.value;
-      if (result === delivered || isSameFiltered) return;
+      const areRows = (result.value instanceof Map || Array.isArray(result.value)) && Object.isFrozen(result.value);
+      if (result === delivered || (areRows && result.value === delivered?.value)) return;
       delivered = result;
       if ('obstacle' in result) onNoResult(result.obstacle);
       else listener(result.value);

@@ -6,6 +6,7 @@ export { type EntryChange, follow, type SharedMap } from './collections/map.js';
 export type { Index } from './collections/local-index.js';
 export type { SharedQueue } from './collections/queue.js';
 export type { SharedSet } from './collections/set.js';
+export { type Sortable, type Table, table, type TableOptions, type TableRow } from './collections/table.js';
 export {
   atLeast,
   atMost,

@@ -2,6 +2,7 @@ import { useConnectionState } from '@hawser/client/react';
 import { useState } from 'react';
 import { ClusterPanel } from './cluster/ClusterPanel';
 import { CutOffBanner, Header } from './Header';
+import { Inventory } from './inventory/Inventory';
 import { PortMap } from './map/PortMap';
 import { MoveLog } from './moves/MoveLog';
 import { useMoves } from './moves/useMoves';
@@ -30,6 +31,7 @@ export function App({ port }: { port: Port }) {
       </main>
       <aside>
         <section className="panel">
+          <Inventory port={port} />
           <h2>Crane schedule</h2>
           {berths.map((berth, i) => (
             <CraneSchedule key={berth.share} hawser={port.hawser} berth={berth} crane={i + 1} />

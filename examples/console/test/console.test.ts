@@ -46,6 +46,30 @@ test('the map and the schedule move by themselves, and the cluster panel fills i
   await expect.poll(() => ada.page.locator('.hot').innerText()).toMatch(/manifest\/revision.*\d conflicts?/s);
 });
 
+test('the table of all containers is sorted, filtered and paged', async () => {
+  const table = ada.page.getByRole('dialog');
+  const column = (number: number) => table.locator(`tbody td:nth-child(${number})`).allInnerTexts();
+  const count = async () => parseInt(await table.locator('footer span').innerText(), 10);
+  await ada.page.getByRole('button', { name: 'All containers' }).click();
+
+  await expect.poll(async () => (await column(3)).length).toBe(15);
+  const weights = (await column(3)).map(parseFloat);
+  expect(weights).toEqual([...weights].sort((a, b) => b - a));
+  const all = await count();
+
+  await table.getByRole('button', { name: 'Container' }).click();
+  const firstPage = await column(1);
+  await table.getByRole('button', { name: 'Next' }).click();
+  const both = [...firstPage, ...(await column(1))];
+  expect([both, new Set(both).size]).toEqual([[...both].sort(), 30]);
+
+  await table.getByRole('combobox').selectOption('Norvik');
+  expect(new Set((await column(2)).map((line) => line.trim()))).toEqual(new Set(['Norvik']));
+  expect(await count()).toBeLessThan(all);
+  await ada.page.keyboard.press('Escape');
+  await expect.poll(() => table.count()).toBe(0);
+});
+
 test('a container is found by its number, however that is typed', async () => {
   const [place, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
   for (const [typed, answer] of [

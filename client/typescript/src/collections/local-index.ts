@@ -1,40 +1,30 @@
-import { allOf } from '../kernel/selection.js';
-import { MappingError } from '../errors.js';
+import type { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
-import { type Key, keyOfBytes, type KeyRange } from '../kernel/keys.js';
-import { diff, type Entry, get, put, remove, scan, type Tree } from '../kernel/tree.js';
-import { describeKey } from '../values/collection-keys.js';
+import { keyOfBytes } from '../kernel/keys.js';
+import type { Entry } from '../kernel/tree.js';
 import { markingAll } from '../values/marks.js';
 import { Decimal } from '../values/types.js';
 import { encodeContent, isNull, isRecord } from '../values/values.js';
-import type { ShareReader } from '../view/share-copy.js';
 import type { ReadContext } from '../view/read-context.js';
+import { Projection, type Source } from './projection.js';
+import { Ranking } from './ranking.js';
 
-/** What an index needs of its map. */
-interface Source<K, V> {
-  readonly share: string;
-  readonly range: KeyRange;
-  reader(context: ReadContext): ShareReader;
-  decode(entry: Entry): V;
-  read(context: ReadContext, entry: Entry): V;
-  keyAt(stored: Key): K;
+interface Row extends Entry {
+  readonly content: string;
 }
 
 /**
  * Finds a map's entries by an attribute of their values. Attributes are compared by content, so an array serves for
- * several fields.
- *
- * It describes one version of its share at a time, and moves to the one that it is asked about by the difference between
- * the two. So it costs nothing while unused, and agrees with any snapshot and with a transaction's own writes.
+ * several fields. It costs nothing while unused, and agrees with any snapshot and with a transaction's own writes.
  */
 export class Index<A, K, V> extends Handle {
   readonly #source: Source<K, V>;
   readonly #attributeOf: (value: V) => A | null | undefined;
   readonly #skipsUnreadable: boolean;
-  readonly #entriesByAttribute = new Map<string, Tree>();
-  readonly #attributeByKey = new Map<Key, string>();
-  readonly #leftOut = new Map<Key, MappingError>();
-  #indexed: Tree;
+  readonly #rows = new Ranking<Row>((a, b) =>
+    (a.content === b.content ? a.key < b.key : a.content < b.content) ? -1 : 1,
+  );
+  readonly #projection: Projection<K, V, Row>;
   #revision = 0;
 
   /** @internal */
@@ -43,6 +33,14 @@ export class Index<A, K, V> extends Handle {
     this.#skipsUnreadable = skipsUnreadable;
     this.#source = source;
     this.#attributeOf = attributeOf;
+    const rowOf = ({ key, object }: Entry, value: V) => {
+      const attribute = attributeOf(value);
+      return isNull(attribute) ? undefined : { key, object, content: contentOf(attribute) };
+    };
+    this.#projection = new Projection(source, rowOf, {
+      add: (row) => (this.#revision++, this.#rows.add(row)),
+      remove: (row) => (this.#revision++, this.#rows.remove(row)),
+    });
   }
 
   /** Makes an index like this one, which leaves out the unreadable entries instead of throwing. Keep that one. */
@@ -55,99 +53,52 @@ export class Index<A, K, V> extends Handle {
    * `MappingError` while an entry is unreadable, as that may be one too.
    */
   find(context: ReadContext, attribute: A): Map<K, V> {
-    this.#readAll(this.#moveTo(context));
-    const entries = this.#entriesWith(attribute);
-    return markingAll(() => new Map(entries.map(({ key }) => this.#entry(context, key))));
+    this.#projection.readAll(context, this.#skipsUnreadable);
+    const rows = this.#rowsWith(attribute);
+    return markingAll(() => new Map(rows.map((row) => this.#entry(context, row))));
   }
 
   /** Returns the first key and value with the attribute. A hit reads only that entry, and a miss is as for `find`. */
   findAny(context: ReadContext, attribute: A): [K, V] | undefined {
-    const reader = this.#moveTo(context);
-    const [first] = this.#entriesWith(attribute, 1);
-    if (first) return this.#entry(context, first.key);
-    this.#readAll(reader);
-    return undefined;
+    const reader = this.#projection.moveTo(context);
+    const [first] = this.#rowsWith(attribute, 1);
+    if (first) reader.dependOn(first.key);
+    else this.#projection.readAll(context, this.#skipsUnreadable);
+    return first && this.#entry(context, first);
   }
 
   /** Returns the entries that cannot be read, or for which the index's function threw. */
   unreadable(context: ReadContext): Map<K, MappingError> {
-    this.#moveTo(context).dependOn(this.#source.range);
-    return new Map([...this.#leftOut.keys()].sort().map((key) => [this.#source.keyAt(key), this.#leftOut.get(key)!]));
+    return this.#projection.unreadable(context);
   }
 
   /** @internal Returns a number that changes whenever an entry joins the index, leaves it or changes in it. This reads the whole map. */
   revisionIn(context: ReadContext): number {
-    this.#readAll(this.#moveTo(context));
+    this.#projection.readAll(context, this.#skipsUnreadable);
     return this.#revision;
   }
 
   /** @internal Returns the keys with the attribute, each with a function that decodes its value anew. */
   decoders(context: ReadContext, attribute: A): Map<K, () => V> {
-    this.#moveTo(context);
-    const entries = this.#entriesWith(attribute).map(({ key, object }) => ({ key, object }));
-    return new Map(
-      entries.map((entry) => [this.#source.keyAt(entry.key), this.#source.decode.bind(this.#source, entry)]),
+    this.#projection.moveTo(context);
+    const source = this.#source;
+    return new Map(this.#rowsWith(attribute).map((row) => [source.keyAt(row.key), source.decode.bind(source, row)]));
+  }
+
+  #rowsWith(attribute: A, limit = Infinity): Row[] {
+    const sought = contentOf(attribute);
+    const from = this.#rows.countWhile(({ content }) => content < sought);
+    return this.#rows.slice(
+      from,
+      Math.min(
+        from + limit,
+        this.#rows.countWhile(({ content }) => content <= sought),
+      ),
     );
   }
 
-  #readAll(reader: ShareReader): void {
-    reader.dependOn(this.#source.range);
-    const [failure] = this.#leftOut.values();
-    if (!failure || this.#skipsUnreadable) return;
-    const advice =
-      'An index or a filter cannot tell whether that entry matches. Repair it, or use skippingUnreadable().';
-    throw new MappingError(
-      failure.share,
-      failure.key,
-      `${failure.cause instanceof Error ? failure.cause.message : failure.cause} ${advice}`,
-    );
-  }
-
-  #entriesWith(attribute: A, limit?: number): Entry[] {
-    return scan(this.#entriesByAttribute.get(contentOf(attribute)), this.#source.range, limit);
-  }
-
-  #entry(context: ReadContext, key: Key): [K, V] {
-    const object = this.#source.reader(context).get(key)!;
-    return [this.#source.keyAt(key), this.#source.read(context, { key, object })];
-  }
-
-  #moveTo(context: ReadContext): ShareReader {
-    const reader = this.#source.reader(context);
-    reader.base.requireOpen(this.#source.range);
-    reader.load?.(allOf(this.#source.range));
-    for (const key of diff(this.#indexed, reader.tree, this.#source.range)) {
-      this.#remove(key);
-      const object = get(reader.tree, key);
-      if (object) this.#add(key, object);
-    }
-    this.#indexed = reader.tree;
-    return reader;
-  }
-
-  #add(key: Key, object: Uint8Array): void {
-    const { share } = this.#source;
-    try {
-      const attribute = this.#attributeOf(this.#source.decode({ key, object }));
-      if (isNull(attribute)) return;
-      const content = contentOf(attribute);
-      this.#revision++;
-      this.#attributeByKey.set(key, content);
-      this.#entriesByAttribute.set(content, put(this.#entriesByAttribute.get(content), key, object));
-    } catch (cause) {
-      this.#leftOut.set(key, cause instanceof MappingError ? cause : new MappingError(share, describeKey(key), cause));
-    }
-  }
-
-  #remove(key: Key): void {
-    this.#leftOut.delete(key);
-    const content = this.#attributeByKey.get(key);
-    if (content === undefined) return;
-    this.#revision++;
-    this.#attributeByKey.delete(key);
-    const others = remove(this.#entriesByAttribute.get(content), key);
-    if (others) this.#entriesByAttribute.set(content, others);
-    else this.#entriesByAttribute.delete(content);
+  #entry(context: ReadContext, row: Row): [K, V] {
+    return [this.#source.keyAt(row.key), this.#source.read(context, row)];
   }
 }
 

@@ -16,6 +16,7 @@ import { SharedCollection } from './collection.js';
 import { Filter } from './filter.js';
 import { KeyTypeCheck } from './key-type.js';
 import { Index } from './local-index.js';
+import type { Source } from './projection.js';
 import { requireVersion, versionOf } from './versions.js';
 import { ShareIdentity } from '../view/share-identity.js';
 
@@ -155,7 +156,12 @@ export class SharedMap<K, V> extends SharedCollection {
    * @param attribute a pure function that gives any value that could be shared, or null or undefined to leave an entry out
    */
   index<A>(attribute: (value: V) => A | null | undefined): Index<A, K, V> {
-    const source = {
+    return new Index(this.source, attribute);
+  }
+
+  /** @internal */
+  get source(): Source<K, V> {
+    return {
       share: this.share,
       range: this.range,
       reader: (context: ReadContext) => this.reader(context),
@@ -163,7 +169,6 @@ export class SharedMap<K, V> extends SharedCollection {
       read: (context: ReadContext, entry: Entry) => this.read<V>(context, entry),
       keyAt: (stored: Key) => this.#decode(stored),
     };
-    return new Index(source, attribute);
   }
 
   /** Makes a view of the entries that pass a pure test. Keep it, as you would an index. */

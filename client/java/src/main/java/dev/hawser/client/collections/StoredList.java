@@ -128,9 +128,7 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
 
     @Override
     public Map<String, V> slice(ReadContext context, int from, int count) {
-        if (from < 0 || count < 0) {
-            throw new IllegalArgumentException("A slice cannot have %d elements from index %d.".formatted(count, from));
-        }
+        requireSlice(from, count);
         if (count == 0) {
             return Map.of();
         }
@@ -155,6 +153,12 @@ public final class StoredList<V> extends StoredCollection implements SharedList<
     @Override
     public int size(ReadContext context) {
         return count(context, positions);
+    }
+
+    static void requireSlice(int from, int count) {
+        if (from < 0 || count < 0) {
+            throw new IllegalArgumentException("A slice cannot have %d elements from index %d.".formatted(count, from));
+        }
     }
 
     /** Returns the id that an object of the order's positions holds. */

@@ -10,9 +10,11 @@ import dev.hawser.SharedQueue;
 import dev.hawser.SharedSet;
 import dev.hawser.Snapshot;
 import dev.hawser.Subscription;
+import dev.hawser.Table;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
@@ -72,6 +74,15 @@ final class LibraryCalls {
                 "local index: commit find and put",
                 (tx, i) -> boxes.put(tx, key(i), box(i + byVessel.find(tx, "V0").size())));
 
+        var heaviest = Table.of(boxes)
+                .orderBy(Comparator.comparing(Box::weightKg).reversed())
+                .summing("kg", Box::weightKg);
+        once("table: build all", () -> heaviest.size(hawser.snapshot()));
+        read("table: page of 50", now -> heaviest.page(now, random.nextInt(size), 50));
+        commit(
+                "table: commit sum and put",
+                (tx, i) -> boxes.put(tx, key(i), box(i + heaviest.sum(tx, "kg").signum())));
+
         var started = new Semaphore(0);
         List<Subscription> queries = IntStream.range(0, LIVE_QUERIES)
                 .mapToObj(i -> hawser.liveQuery(now -> boxes.get(now, key(i)), box -> started.release()))
@@ -105,6 +116,7 @@ final class LibraryCalls {
         fill("list: append all", (tx, i) -> jobs.append(tx, key(i), box(i)));
         read("list: get", now -> jobs.get(now, anyKey()));
         read("list: size", jobs::size);
+        read("list: slice 50", now -> jobs.slice(now, random.nextInt(size), 50));
         read("list: all entries", jobs::entries);
         commit("list: commit an insertion", (tx, i) -> jobs.insertAfter(tx, anyKey(), "new" + i, box(i)));
         commit("list: commit a move", (tx, i) -> jobs.moveBefore(tx, "new0", anyKey()));
