@@ -18,6 +18,7 @@ export type AbortReason =
  * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
  * - `slowLink`: round trips to the gateway take too long for its deadline.
  * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.
+ * - `quota`: it would grow a share beyond the size that an operator has allowed.
  * - `readOnly`: an operator has made the cluster read-only, as for a last backup. Reads and resolves go on.
  */
 export type RefusalReason =
@@ -28,6 +29,7 @@ export type RefusalReason =
   | 'staleView'
   | 'slowLink'
   | 'clusterFull'
+  | 'quota'
   | 'readOnly'
   | 'denied'
   | 'tooLarge'

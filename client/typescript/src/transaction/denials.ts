@@ -1,3 +1,4 @@
+import { fromUtf8 } from '../kernel/keys.js';
 import { type Refused, refused } from '../outcomes.js';
 import { describeKey } from '../values/collection-keys.js';
 import type { Denial } from '../wire/to-process.js';
@@ -15,6 +16,12 @@ export function refusalOf(denial: Denial): Refused | undefined {
       return refused(
         'clusterFull',
         "It would grow the data, and a server's memory is full. Delete some data, or ask the operator for more room.",
+      );
+    case 'quota':
+      return refused(
+        'quota',
+        `It would grow a share beyond ${denial.found?.object ? fromUtf8(denial.found.object) : 'its quota'}. ` +
+          "Delete some of the share's data, or ask the operator for more room.",
       );
     case 'readOnly':
       return refused(

@@ -82,6 +82,7 @@ const DENIALS = [
   'outOfBounds',
   'readOnly',
   'duplicate',
+  'quota',
 ] as const;
 
 export interface Denial {
@@ -95,6 +96,6 @@ export interface Denial {
 
 export function readDenial(input: Reader): Denial {
   const denial = { reason: input.oneOf(DENIALS), share: input.varint(), key: input.key() };
-  if ((denial.reason !== 'guardFailed' && denial.reason !== 'duplicate') || input.byte() === 0) return denial;
+  if (!['guardFailed', 'duplicate', 'quota'].includes(denial.reason) || input.byte() === 0) return denial;
   return { ...denial, found: { object: input.byte() === 0 ? undefined : input.bytes() } };
 }

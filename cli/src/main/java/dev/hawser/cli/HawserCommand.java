@@ -10,6 +10,7 @@ import dev.hawser.cli.admin.GrowCommand;
 import dev.hawser.cli.admin.IndexCommand;
 import dev.hawser.cli.admin.MergeCommand;
 import dev.hawser.cli.admin.MoveCommand;
+import dev.hawser.cli.admin.QuotaCommand;
 import dev.hawser.cli.admin.ReadOnlyCommand;
 import dev.hawser.cli.admin.RemoveCommand;
 import dev.hawser.cli.admin.RevokeCommand;
@@ -73,6 +74,7 @@ public final class HawserCommand {
             MergeCommand.class,
             MoveCommand.class,
             ColocateCommand.class,
+            QuotaCommand.class,
             ReadOnlyCommand.class,
             ForceRejoinCommand.class,
             BackupCommand.class,

@@ -21,6 +21,7 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.testkit.TestCluster;
@@ -117,6 +118,7 @@ class ContinuousBackupTest {
             following(cluster, () -> {
                 awaitThePresent();
                 hawser.admin("revoke", Json.write(thief));
+                hawser.admin("set-quota", Json.write(Quota.ofShares("scratch/*", 0, 5)));
                 hawser.admin("colocate", Json.write(new Colocation("port", List.of("yard/*"), 0)));
             });
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
@@ -128,6 +130,7 @@ class ContinuousBackupTest {
 
             Hawser hawser = restored.connect();
             assertThat(hawser.list("")).containsExactly("yard/passing");
+            assertThat(hawser.admin("quotas", "{}")).contains("scratch/*");
             assertThat(hawser.admin("colocations", "{}")).contains("yard/*");
             assertThat(hawser.admin("indexes", "{}"))
                     .isEqualTo(Json.write(new IndexDefinition.Listing(List.of(numbers))));

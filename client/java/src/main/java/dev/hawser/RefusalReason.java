@@ -25,5 +25,7 @@ public enum RefusalReason {
     /** It breaks another rule, which the message names. */
     INVALID,
     /** The connection has been closed. */
-    CLOSED
+    CLOSED,
+    /** It would grow a share beyond the size that an operator has allowed. Writes that need no more room go on. */
+    QUOTA
 }

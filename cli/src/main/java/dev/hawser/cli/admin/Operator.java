@@ -10,6 +10,7 @@ import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.admin.Top;
 import dev.hawser.server.directory.Colocations;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.time.Duration;
 import java.util.List;
@@ -80,6 +81,10 @@ public final class Operator implements AutoCloseable {
     List<Colocations.Item> colocations() {
         return Json.read(hawser.admin("colocations", "{}"), Colocations.Listing.class)
                 .colocations();
+    }
+
+    Quotas quotas() {
+        return Json.read(hawser.admin("quotas", "{}"), Quotas.class);
     }
 
     Revocations revocations() {

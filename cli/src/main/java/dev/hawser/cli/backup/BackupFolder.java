@@ -4,6 +4,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.Lineage;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -146,18 +147,19 @@ record BackupFolder(Path path) {
     }
 
     /** What a restore takes as the backup last knew it. That the data goes back makes no token safer, and no consumer new. */
-    record Latest(Revocations revocations, List<ConsumerEntry> consumers, Colocations colocations) {}
+    record Latest(Revocations revocations, List<ConsumerEntry> consumers, Colocations colocations, Quotas quotas) {}
 
     Latest latest() throws IOException {
         int base = bases().last();
         Manifest manifest = manifest(base);
-        var latest =
-                new AtomicReference<>(new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations()));
+        var latest = new AtomicReference<>(
+                new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations(), manifest.quotas()));
         readLogs(base, next -> {
             latest.updateAndGet(before -> new Latest(
                     Objects.requireNonNullElse(next.revocations(), before.revocations),
                     Objects.requireNonNullElse(next.consumers(), before.consumers),
-                    Objects.requireNonNullElse(next.colocations(), before.colocations)));
+                    Objects.requireNonNullElse(next.colocations(), before.colocations),
+                    Objects.requireNonNullElse(next.quotas(), before.quotas)));
             return true;
         });
         return Objects.requireNonNull(latest.get());

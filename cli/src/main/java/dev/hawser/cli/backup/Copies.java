@@ -15,6 +15,7 @@ import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /** Takes copies of one moment, which need no memory for the data. */
 public final class Copies {
@@ -85,6 +87,7 @@ public final class Copies {
                 copy.reached(),
                 consumersIn(hawser),
                 colocationsIn(hawser),
+                quotasIn(hawser),
                 path);
     }
 
@@ -98,6 +101,7 @@ public final class Copies {
             HistoryPosition witness,
             List<ConsumerEntry> consumers,
             Colocations colocations,
+            Quotas quotas,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -118,7 +122,8 @@ public final class Copies {
                 revocations,
                 witness,
                 consumers,
-                colocations);
+                colocations,
+                quotas);
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 
@@ -133,16 +138,26 @@ public final class Copies {
 
     /** Returns them without their groups, which mean nothing in another cluster. */
     static Colocations colocationsIn(Hawser hawser) {
+        return unlessTooOld(
+                () -> new Colocations(placedColocationsIn(hawser).all().stream()
+                        .map(each -> each.in(0))
+                        .toList()),
+                Colocations.NONE);
+    }
+
+    static Quotas quotasIn(Hawser hawser) {
+        return unlessTooOld(() -> Json.read(hawser.admin("quotas", "{}"), Quotas.class), Quotas.NONE);
+    }
+
+    private static <T> T unlessTooOld(Supplier<T> question, T none) {
         try {
-            return new Colocations(placedColocationsIn(hawser).all().stream()
-                    .map(each -> each.in(0))
-                    .toList());
+            return question.get();
         } catch (HawserException refused) {
             if (!String.valueOf(refused.getMessage()).contains("knows no such command")) {
                 throw refused;
             }
             // A cluster has none while any of its servers is of 0.5.0.
-            return Colocations.NONE;
+            return none;
         }
     }
 

@@ -15,6 +15,7 @@ import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +56,8 @@ public final class Cut {
             List<IndexDefinition> indexes,
             Revocations revocations,
             List<ConsumerEntry> consumers,
-            Colocations colocations) {
+            Colocations colocations,
+            Quotas quotas) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -68,7 +70,8 @@ public final class Cut {
                 indexes,
                 revocations,
                 consumers,
-                colocations);
+                colocations,
+                quotas);
     }
 
     /**
@@ -171,7 +174,8 @@ public final class Cut {
                         indexes.indexes(),
                         Copies.revocationsIn(hawser),
                         consumers,
-                        Copies.colocationsIn(hawser));
+                        Copies.colocationsIn(hawser),
+                        Copies.quotasIn(hawser));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

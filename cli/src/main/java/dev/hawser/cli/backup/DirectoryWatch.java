@@ -9,6 +9,7 @@ import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.util.List;
 import java.util.Objects;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the increments what the history lacks: the directory's indexes, revocations, colocations and chronicle, and the consumers. */
+/** Adds to the increments what the history lacks: the directory's indexes, revocations, colocations, quotas and chronicle, and the consumers. */
 final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
@@ -30,6 +31,8 @@ final class DirectoryWatch {
     private @Nullable Revocations revocations;
     private Colocations colocations = Colocations.NONE;
     private @Nullable Colocations loggedColocations;
+    private Quotas quotas = Quotas.NONE;
+    private @Nullable Quotas loggedQuotas;
     private long loggedVersion;
     private @Nullable Revocations loggedRevocations;
     private long chronicledThrough;
@@ -49,6 +52,7 @@ final class DirectoryWatch {
         loggedVersion = 0;
         loggedRevocations = null;
         loggedColocations = null;
+        loggedQuotas = null;
         chronicledThrough = 0;
         asked = null;
         consumers = null;
@@ -60,6 +64,7 @@ final class DirectoryWatch {
             indexes = Copies.indexesIn(hawser);
             revocations = Copies.revocationsIn(hawser);
             colocations = Copies.colocationsIn(hawser);
+            quotas = Copies.quotasIn(hawser);
             version = reachedVersion;
         }
         boolean hasChanged = version != loggedVersion;
@@ -73,6 +78,7 @@ final class DirectoryWatch {
                 changedRevocations(),
                 isChronicleDue ? nextChronicle() : Chronicle.NONE,
                 changedColocations(),
+                changedQuotas(),
                 changedConsumers());
     }
 
@@ -86,6 +92,12 @@ final class DirectoryWatch {
         Colocations before = loggedColocations;
         loggedColocations = colocations;
         return colocations.equals(before) ? null : colocations;
+    }
+
+    private @Nullable Quotas changedQuotas() {
+        Quotas before = loggedQuotas;
+        loggedQuotas = quotas;
+        return quotas.equals(before) ? null : quotas;
     }
 
     /** It waits for nothing, and so goes by the last answer that has come. */

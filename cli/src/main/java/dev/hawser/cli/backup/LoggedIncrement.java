@@ -7,6 +7,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param revocations all that there are from here on, or null if they have not changed
  * @param chronicle the next part of the directory's, which may begin and end at other times than the increment
  * @param colocations all that there are from here on, or null if they have not changed
+ * @param quotas likewise
  * @param consumers all that there are from here on, or null if they have not changed
  */
 record LoggedIncrement(
@@ -27,7 +29,11 @@ record LoggedIncrement(
         @Nullable Revocations revocations,
         Chronicle chronicle,
         @Nullable Colocations colocations,
+        @Nullable Quotas quotas,
         @Nullable List<ConsumerEntry> consumers) {
+    private static final int HAS_COLOCATIONS = 1;
+    private static final int HAS_QUOTAS = 2;
+
     void write(ByteWriter out) {
         increment.write(out);
         out.writeBoolean(listsIndexes)
@@ -37,9 +43,12 @@ record LoggedIncrement(
             revocations.write(out);
         }
         chronicle.write(out);
-        out.writeBoolean(colocations != null);
+        out.writeByte((colocations == null ? 0 : HAS_COLOCATIONS) | (quotas == null ? 0 : HAS_QUOTAS));
         if (colocations != null) {
             colocations.write(out);
+        }
+        if (quotas != null) {
+            quotas.write(out);
         }
         if (consumers != null) {
             out.writeList(consumers, ConsumerEntry::write);
@@ -47,13 +56,15 @@ record LoggedIncrement(
     }
 
     static LoggedIncrement read(ByteReader in, int format) {
+        int parts;
         return new LoggedIncrement(
                 Increment.read(in),
                 in.readBoolean(),
                 in.readList(IndexDefinition::read),
                 format >= 4 && in.readBoolean() ? Revocations.read(in) : null,
                 format >= 4 ? Chronicle.read(in) : Chronicle.NONE,
-                format >= 5 && in.readBoolean() ? Colocations.read(in) : null,
+                ((parts = format >= 5 ? in.readByte() : 0) & HAS_COLOCATIONS) != 0 ? Colocations.read(in) : null,
+                (parts & HAS_QUOTAS) != 0 ? Quotas.read(in) : null,
                 format >= 4 && in.hasMore() ? in.readList(ConsumerEntry::read) : null);
     }
 }

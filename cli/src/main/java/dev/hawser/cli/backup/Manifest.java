@@ -6,6 +6,7 @@ import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.time.Instant;
 import java.util.Collections;
@@ -37,7 +38,8 @@ public record Manifest(
         Revocations revocations,
         HistoryPosition witness,
         List<ConsumerEntry> consumers,
-        Colocations colocations) {
+        Colocations colocations,
+        Quotas quotas) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -50,7 +52,8 @@ public record Manifest(
             List<IndexDefinition> indexes,
             Revocations revocations,
             List<ConsumerEntry> consumers,
-            Colocations colocations) {
+            Colocations colocations,
+            Quotas quotas) {
         this(
                 id,
                 time,
@@ -64,7 +67,8 @@ public record Manifest(
                 revocations,
                 HistoryPosition.START,
                 consumers,
-                colocations);
+                colocations,
+                quotas);
     }
 
     void write(ByteWriter out) {
@@ -81,6 +85,7 @@ public record Manifest(
         witness.write(out);
         out.writeList(consumers, ConsumerEntry::write);
         colocations.write(out);
+        quotas.write(out);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -105,7 +110,8 @@ public record Manifest(
                         List.of(),
                         Revocations.NONE,
                         List.of(),
-                        Colocations.NONE)
+                        Colocations.NONE,
+                        Quotas.NONE)
                 : new Manifest(
                         id,
                         time,
@@ -119,6 +125,7 @@ public record Manifest(
                         format < 4 ? Revocations.NONE : Revocations.read(in),
                         in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START,
                         in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(),
-                        format < 5 ? Colocations.NONE : Colocations.read(in));
+                        format < 5 ? Colocations.NONE : Colocations.read(in),
+                        format >= 5 && in.hasMore() ? Quotas.read(in) : Quotas.NONE);
     }
 }

@@ -229,6 +229,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                     end.position(),
                     latest.consumers(),
                     latest.colocations(),
+                    latest.quotas(),
                     path);
         }
     }

@@ -92,6 +92,8 @@ public final class Restorer {
             restorer.colocate(manifest.colocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.add(manifest.consumers());
+            // They come last, as a share may be beyond its quota.
+            manifest.quotas().all().forEach(quota -> restorer.step("set-quota", quota));
             restorer.revoke(new Revocations(further));
             restorer.give(new RestoreStep(manifest.id(), manifest.indexes().size(), "finish-restore", order));
         }

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.server.directory.Colocations;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,8 @@ class BackupFileTest {
                     List.of(),
                     Revocations.NONE,
                     List.of(),
-                    Colocations.NONE)::write);
+                    Colocations.NONE,
+                    Quotas.NONE)::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

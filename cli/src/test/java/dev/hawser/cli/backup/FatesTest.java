@@ -13,6 +13,7 @@ import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.OfflineDirectory;
+import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.ServerEntry.Standing;
@@ -56,7 +57,7 @@ class FatesTest {
                 GroupState: deletionVersion readOnly deleted
                 """),
         RESTORED("""
-                Directory: revocations indexes colocations
+                Directory: revocations indexes colocations quotas
                 ShareEntry: generation filler
                 GroupState: uniqueIndexes consumers
                 """),
@@ -119,6 +120,7 @@ class FatesTest {
         for (Command command : List.of(
                 new Command.CreateIndex(new IndexDefinition("numbers", "*", "slots", "number", true), 100),
                 new Command.Colocate(new Colocation("north", List.of("north/*"), 2)),
+                new Command.SetQuota(Quota.ofShares("scratch/*", 1 << 20, 5)),
                 new Command.Revoke(new Revocation(Revocation.Kind.SUBJECT, "thief", 1, 2), 0),
                 new Command.SetStanding(3, Standing.DRAINING),
                 new Command.SetStanding(4, Standing.LEAVING),

@@ -16,6 +16,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ record MadeUpFolder(BackupFolder files) {
                     HistoryPosition.START,
                     List.of(),
                     Colocations.NONE,
+                    Quotas.NONE,
                     files.base(number));
         }
     }
@@ -69,7 +71,7 @@ record MadeUpFolder(BackupFolder files) {
         HistoryRecord.finish(records, 0);
         var increment = new Increment(
                 HistoryPosition.after(Micros.ofSeconds(time)), 0, List.of(), false, List.of(), records.toSlice());
-        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null);
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null);
     }
 
     static LoggedIncrement caughtUp(long time) {
@@ -81,7 +83,7 @@ record MadeUpFolder(BackupFolder files) {
         long micros = Micros.ofSeconds(time);
         var increment =
                 new Increment(HistoryPosition.after(micros), micros, shares, true, List.of(), Slice.of(new byte[0]));
-        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null, null);
+        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null, null, null);
     }
 
     RestorePoint at(long timeOfDay) throws IOException {

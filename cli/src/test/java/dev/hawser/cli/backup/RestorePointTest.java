@@ -12,6 +12,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Colocations;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -58,6 +59,7 @@ class RestorePointTest {
                     HistoryPosition.START,
                     List.of(),
                     Colocations.NONE,
+                    Quotas.NONE,
                     folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.
@@ -76,7 +78,9 @@ class RestorePointTest {
                     List.of(),
                     records.toSlice());
             try (RecordWriter log = folder.beginLog(commit, HISTORY, HistoryPosition.after(timeOf(commit - 1)))) {
-                log.write(new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null)::write);
+                log.write(
+                        new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null)
+                                ::write);
                 log.sync();
             }
             if (commit % 5 == 0) {

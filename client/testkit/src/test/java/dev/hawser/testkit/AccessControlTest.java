@@ -82,7 +82,9 @@ class AccessControlTest {
             assertThatThrownBy(() -> crane.open("payroll")).isInstanceOf(AccessDeniedException.class);
             assertThatThrownBy(() -> crane.open("no-such-share")).isInstanceOf(AccessDeniedException.class);
             assertThatThrownBy(() -> crane.create("berth/2")).isInstanceOf(AccessDeniedException.class);
-            assertThatThrownBy(() -> crane.admin("status", "{}")).isInstanceOf(AccessDeniedException.class);
+            for (String command : List.of("status", "top", "quotas", "set-quota", "drop-quota")) {
+                assertThatThrownBy(() -> crane.admin(command, "{}")).isInstanceOf(AccessDeniedException.class);
+            }
         }
     }
 

@@ -16,6 +16,7 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Provenance;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Revocations;
@@ -185,6 +186,12 @@ final class ServerCatalog implements Catalog {
     public ReadOnly readOnly() {
         Directory directory = control.copy().latest();
         return directory == null ? ReadOnly.NEVER : directory.readOnly();
+    }
+
+    @Override
+    public Quotas quotas() {
+        Directory directory = control.copy().latest();
+        return directory == null ? Quotas.NONE : directory.quotas();
     }
 
     @Override

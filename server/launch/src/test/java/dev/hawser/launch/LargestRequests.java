@@ -179,6 +179,7 @@ final class LargestRequests {
                 new Row(100, ToProcess.Adopted.class, ask -> new Adopt(ask.number, ask.id, 1)),
                 new Row(10, ToProcess.AdminReply.class, ask -> new Admin(ask.number, "status", "{}")),
                 new Row(10, ToProcess.AdminReply.class, ask -> new Admin(ask.number, "top", "{}")),
+                new Row(10, ToProcess.AdminReply.class, ask -> new Admin(ask.number, "quotas", "{}")),
                 new Row(
                         1,
                         ToProcess.Opened.class,

@@ -181,6 +181,14 @@ final class Diagnosis {
         return Ending.of(new Outcome.Aborted<>(call.publicId, AbortReason.DUPLICATE, call.runs(), holder));
     }
 
+    Ending beyondQuota(Denial denial) {
+        byte[] quota = denial.found() == null ? null : denial.found().object();
+        return refused(
+                RefusalReason.QUOTA,
+                "It would grow a share beyond " + (quota == null ? "its quota" : Values.text(Slice.of(quota)))
+                        + ". Delete some of the share's data, or ask the operator for more room.");
+    }
+
     /** Words a denial that no rerun would cure. */
     Ending denied(Denial.Reason reason, Submission attempt, @Nullable ShareKey target) {
         contested = target;

@@ -40,6 +40,8 @@ final class Rejections {
             onGuardDenied(target, denial);
         } else if (reason == Denial.Reason.DUPLICATE) {
             abort(denial, () -> call.diagnosis.duplicate(denial));
+        } else if (reason == Denial.Reason.QUOTA) {
+            abort(denial, () -> call.diagnosis.beyondQuota(denial));
         } else if (reason == Denial.Reason.OUT_OF_BOUNDS) {
             abort(denial, () -> call.diagnosis.denied(reason, call.submission(), target));
         } else if (!reason.isWorthRetrying()) {

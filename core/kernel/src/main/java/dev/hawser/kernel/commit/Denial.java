@@ -47,7 +47,9 @@ public record Denial(
         /** An operator has made the cluster read-only. */
         READ_ONLY(false),
         /** Another object has its value in a unique index. The denial names that object, and what it has found is the name of its share. */
-        DUPLICATE(false);
+        DUPLICATE(false),
+        /** It would grow the share beyond its quota. What a gateway has found is a text that names that. */
+        QUOTA(false);
 
         private final boolean worthRetrying;
 
@@ -67,7 +69,8 @@ public record Denial(
         /** Tells whether it judges what the body made of its reads, and so is true only if those were current. */
         public boolean restsOnReads() {
             return switch (this) {
-                case GUARD_FAILED, OUT_OF_BOUNDS, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL, DUPLICATE -> true;
+                case GUARD_FAILED, OUT_OF_BOUNDS, OBJECT_TOO_LARGE, TOO_MUCH_WORK, CLUSTER_FULL, DUPLICATE, QUOTA ->
+                    true;
                 default -> false;
             };
         }
@@ -122,6 +125,6 @@ public record Denial(
     }
 
     private boolean mayHaveFound() {
-        return reason == Reason.GUARD_FAILED || reason == Reason.DUPLICATE;
+        return reason == Reason.GUARD_FAILED || reason == Reason.DUPLICATE || reason == Reason.QUOTA;
     }
 }

@@ -107,9 +107,6 @@ public interface Catalog extends Roster {
     @Nullable
     ShareEntry share(String name);
 
-    @Nullable
-    ShareEntry share(int id);
-
     /**
      * Finds shares, in the order of their names. Those in this server's copy need no other server, and so may have
      * been deleted, which their groups will say. It fails with {@code NO_SUCH_SHARE}, or with {@code INVALID} for a bad

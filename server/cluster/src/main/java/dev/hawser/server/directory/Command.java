@@ -196,6 +196,7 @@ public sealed interface Command extends Message {
                     directory.readOnly().refuseIfOn("no share can be created");
                 }
             }
+            directory.quotas().admit(names, directory.shares());
             Map<String, Long> restored = new HashMap<>();
             for (int i = 0; i < Math.min(names.size(), restoredGenerations.size()); i++) {
                 restored.put(names.get(i), restoredGenerations.get(i));
@@ -495,6 +496,23 @@ public sealed interface Command extends Message {
         public DirectoryState applyTo(DirectoryState state) {
             return state.with(
                     state.directory().with(state.directory().colocations().without(name)));
+        }
+    }
+
+    @Kind(240)
+    record SetQuota(Quota quota) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().with(state.directory().quotas().with(quota)));
+        }
+    }
+
+    /** Removes the quota that has the same pattern. */
+    @Kind(241)
+    record DropQuota(Quota named) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            return state.with(state.directory().with(state.directory().quotas().without(named)));
         }
     }
 

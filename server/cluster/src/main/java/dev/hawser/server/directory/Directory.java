@@ -25,7 +25,8 @@ public record Directory(
         Releases releases,
         Revocations revocations,
         Indexes indexes,
-        Colocations colocations) {
+        Colocations colocations,
+        Quotas quotas) {
     /** The group whose log decides the directory. */
     public static final int GROUP = 0;
 
@@ -57,7 +58,8 @@ public record Directory(
                 new Releases(Versions.CLUSTER.newest(), List.of(), 0),
                 Revocations.NONE,
                 Indexes.NONE,
-                Colocations.NONE);
+                Colocations.NONE,
+                Quotas.NONE);
     }
 
     /**
@@ -110,7 +112,8 @@ public record Directory(
                 releases,
                 revocations,
                 indexes,
-                colocations);
+                colocations,
+                quotas);
     }
 
     Directory with(Provenance next) {
@@ -128,7 +131,8 @@ public record Directory(
                         releases,
                         revocations,
                         indexes,
-                        colocations);
+                        colocations,
+                        quotas);
     }
 
     /** Tells whether it has never had a share, a restore or a recovery. */
@@ -153,7 +157,8 @@ public record Directory(
                         releases,
                         revocations,
                         indexes,
-                        colocations);
+                        colocations,
+                        quotas);
     }
 
     Directory with(Shares next) {
@@ -171,7 +176,8 @@ public record Directory(
                         releases,
                         revocations,
                         indexes,
-                        colocations);
+                        colocations,
+                        quotas);
     }
 
     Directory with(Indexes next) {
@@ -187,7 +193,8 @@ public record Directory(
                 releases,
                 revocations,
                 next,
-                colocations);
+                colocations,
+                quotas);
     }
 
     Directory with(Colocations next) {
@@ -205,7 +212,25 @@ public record Directory(
                         releases,
                         revocations,
                         indexes,
-                        next);
+                        next,
+                        quotas);
+    }
+
+    Directory with(Quotas next) {
+        return new Directory(
+                cluster,
+                secret,
+                placement,
+                history.next(),
+                provenance,
+                layout,
+                shares,
+                readOnly,
+                releases,
+                revocations,
+                indexes,
+                colocations,
+                next);
     }
 
     Directory with(ReadOnly next) {
@@ -221,7 +246,8 @@ public record Directory(
                 releases,
                 revocations,
                 indexes,
-                colocations);
+                colocations,
+                quotas);
     }
 
     public Directory with(Releases next) {
@@ -237,7 +263,8 @@ public record Directory(
                 next,
                 revocations,
                 indexes,
-                colocations);
+                colocations,
+                quotas);
     }
 
     Directory with(Revocations next) {
@@ -253,7 +280,8 @@ public record Directory(
                 releases,
                 next,
                 indexes,
-                colocations);
+                colocations,
+                quotas);
     }
 
     /** Encodes this version for someone who has a revision of its shares. */
@@ -282,6 +310,7 @@ public record Directory(
         }
         if (releases.version() >= Colocations.FIRST_VERSION) {
             colocations.write(out);
+            quotas.write(out);
         }
         return out.toSlice();
     }
@@ -316,6 +345,7 @@ public record Directory(
         releases = in.hasMore() ? releases.endingShortOwnersAt(in.readVarint()) : releases;
         // Those of format 10 end here.
         Colocations colocations = in.hasMore() ? Colocations.read(in) : Colocations.NONE;
+        Quotas quotas = in.hasMore() ? Quotas.read(in) : Quotas.NONE;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();
@@ -334,7 +364,8 @@ public record Directory(
                         releases,
                         revocations,
                         indexes,
-                        colocations);
+                        colocations,
+                        quotas);
     }
 
     public void write(ByteWriter out) {

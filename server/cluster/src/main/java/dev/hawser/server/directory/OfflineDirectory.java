@@ -176,7 +176,8 @@ public final class OfflineDirectory implements SealedLog.Player {
                 new Indexes(
                         Math.max(startTime, before.indexes().orderedAt()),
                         before.indexes().all()),
-                before.colocations());
+                before.colocations(),
+                before.quotas());
         return new DirectoryState(
                 directory,
                 closedShares == null ? old.fencedThrough() : startTime,

@@ -1,9 +1,12 @@
 package dev.hawser.server.peers;
 
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ReadOnly;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What stores need to know of the cluster. It is this server's latest knowledge, and any thread may ask. */
 public interface Roster {
@@ -25,6 +28,11 @@ public interface Roster {
     StoreSet storeSet();
 
     ReadOnly readOnly();
+
+    Quotas quotas();
+
+    @Nullable
+    ShareEntry share(int id);
 
     /** Returns the version in which servers write, or 0 while this server has no copy of the directory. See {@code Releases}. */
     int clusterVersion();

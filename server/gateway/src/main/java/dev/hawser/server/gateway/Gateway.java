@@ -14,6 +14,7 @@ import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Counts;
 import dev.hawser.server.gateway.lookup.LookupRoom;
 import dev.hawser.server.gateway.sessions.Lane;
+import dev.hawser.server.gateway.sessions.Rates;
 import dev.hawser.server.gateway.sessions.Reception;
 import dev.hawser.server.gateway.turns.SeniorReaders;
 import dev.hawser.server.memory.Heap;
@@ -81,6 +82,7 @@ public final class Gateway {
                 openShares,
                 new SeniorReaders(),
                 new AtomicLong(),
+                new Rates(catalog),
                 loads);
         for (Loop loop : laneLoops) {
             lanes.add(new Lane(lanes.size(), loop, shared));

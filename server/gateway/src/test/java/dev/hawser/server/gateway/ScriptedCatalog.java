@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Lineage;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
@@ -108,6 +109,11 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public IdRanges closedShares() {
         return IdRanges.NONE;
+    }
+
+    @Override
+    public Quotas quotas() {
+        return Quotas.NONE;
     }
 
     @Override

@@ -15,6 +15,8 @@ import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
+import dev.hawser.server.directory.Quota;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.ServerEntry.Standing;
@@ -24,6 +26,7 @@ import dev.hawser.server.placement.Rooms;
 import dev.hawser.server.safety.Findings;
 import dev.hawser.server.store.GroupReport;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
@@ -36,6 +39,9 @@ public final class Admin {
 
     /** No group splits for so long after an order to merge, which would else be undone by the next busy hour. */
     private static final long MERGED_MICROS = TimeUnit.DAYS.toMicros(1);
+
+    /** A server learns of an order with its next heartbeat, or else is in no state to serve. */
+    private static final int HEARING_TICKS = 10;
 
     private final Control control;
     private final Loop slowLoop;
@@ -101,6 +107,14 @@ public final class Admin {
             String name = Json.read(arguments, Colocation.class).name();
             return () -> colocate(new Command.DropColocation(name), name, call);
         }
+        if (command.equals("set-quota")) {
+            Quota quota = Json.read(arguments, Quota.class);
+            return () -> changeQuotas(new Command.SetQuota(quota), quota.title() + " is set", call);
+        }
+        if (command.equals("drop-quota")) {
+            Quota named = Json.read(arguments, Quota.class);
+            return () -> changeQuotas(new Command.DropQuota(named), named.title() + " is dropped", call);
+        }
         Order order = Json.read(arguments, Order.class);
         return () -> dispatch(command, order, call);
     }
@@ -165,6 +179,7 @@ public final class Admin {
                                 order.share(),
                                 control.paths()))));
             case "revocations" -> control.client().refresh(answer.after(latest -> answer.accept(latest.revocations())));
+            case "quotas" -> control.client().refresh(answer.after(latest -> answer.accept(latest.quotas())));
             case "hold-shares" ->
                 control.client()
                         .submit(
@@ -234,6 +249,40 @@ public final class Admin {
                                     : "the shares of '%s' belong in group %d".formatted(name, colocation.group());
                         },
                         call)));
+    }
+
+    /** It answers once the servers that are up have heard, as it is they who keep to quotas. */
+    private void changeQuotas(Command command, String result, Call call) {
+        var tooEarly = new Command.Refuse(new Problem(
+                Problem.Code.INVALID, "quotas need release 0.6.0 on every server; finish the upgrade first"));
+        control.client().refresh(call.answer.after(fresh -> {
+            if (fresh.releases().version() < Quotas.FIRST_VERSION) {
+                submit(tooEarly, result, call);
+                return;
+            }
+            control.client()
+                    .order(
+                            Orders.OPERATOR,
+                            command,
+                            call.confirmation,
+                            call.answer.after(next -> answerOnceHeard(next, result, HEARING_TICKS, call)));
+        }));
+    }
+
+    private void answerOnceHeard(Directory directory, String result, int ticksLeft, Call call) {
+        Answer<Map<Integer, Survey.Reply>> judge = call.answer.after(replies -> {
+            if (ticksLeft == 0
+                    || replies.values().stream()
+                            .allMatch(reply -> reply.report().directoryVersion() >= directory.version())) {
+                call.answer.accept(new Order.Done(result, directory.version()));
+            } else {
+                control.loop()
+                        .schedule(
+                                control.paths().silence().tickMicros(),
+                                () -> answerOnceHeard(directory, result, ticksLeft - 1, call));
+            }
+        });
+        survey.gather(directory.layout(), judge.on(control.loop()));
     }
 
     private void setReadOnly(boolean on, String result, Call call) {

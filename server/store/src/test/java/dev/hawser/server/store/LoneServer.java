@@ -6,7 +6,9 @@ import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.replication.world.Mesh;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ReadOnly;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.MemoryBudget;
@@ -18,6 +20,7 @@ import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.Roster;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster of one server, which hands the mailbox that was opened last whatever is sent to one of its kind. */
 public final class LoneServer implements Mesh, Roster {
@@ -91,6 +94,16 @@ public final class LoneServer implements Mesh, Roster {
     @Override
     public StoreSet storeSet() {
         return storeSet;
+    }
+
+    @Override
+    public Quotas quotas() {
+        return Quotas.NONE;
+    }
+
+    @Override
+    public @Nullable ShareEntry share(int id) {
+        return null;
     }
 
     @Override

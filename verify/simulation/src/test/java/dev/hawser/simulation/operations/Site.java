@@ -208,7 +208,8 @@ final class Site {
                         releases,
                         first.revocations(),
                         first.indexes(),
-                        first.colocations()));
+                        first.colocations(),
+                        first.quotas()));
     }
 
     void saveDirectory(int id, Directory directory) throws IOException {

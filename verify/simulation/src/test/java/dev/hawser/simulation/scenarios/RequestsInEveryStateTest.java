@@ -19,6 +19,7 @@ import dev.hawser.server.admin.RestoreStep;
 import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -46,7 +47,8 @@ class RequestsInEveryStateTest {
         OTHER_GROUP_DOWN("resolve-unused", ""),
         SHARES_MOVING("delete", ""),
         MOVED_WITHOUT_THE_DIRECTORY("create delete list", ALL_BUT_STATUS),
-        FULL("commit commit-unopened create lease", "grow merge"),
+        FULL("commit commit-unopened create", "grow merge"),
+        BEYOND_QUOTAS("commit commit-unopened create lease", ""),
         READ_ONLY("commit commit-unopened create delete delete-entry lease", "grow");
 
         private final String failing;
@@ -61,7 +63,7 @@ class RequestsInEveryStateTest {
     private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old");
 
     private static final String ALL_BUT_STATUS =
-            "shares indexes revocations colocations create-index drop-index colocate drop-colocation revoke move drain undrain reopen grow merge call-off-merge"
+            "shares indexes revocations colocations quotas create-index drop-index colocate drop-colocation set-quota drop-quota revoke move drain undrain reopen grow merge call-off-merge"
                     + " start-read-only stop-read-only remove";
 
     private final Scenario story = new Scenario(3, 4, 2);
@@ -87,12 +89,14 @@ class RequestsInEveryStateTest {
         story.passMillis(3_000);
         assertThatNoStepOfARestoreIsTaken(state);
         Map<String, Object> commands = new LinkedHashMap<>();
-        List.of("status", "top", "shares", "indexes", "revocations", "colocations")
+        List.of("status", "top", "shares", "indexes", "revocations", "colocations", "quotas")
                 .forEach(name -> commands.put(name, Map.of()));
         commands.put("create-index", index("more"));
         commands.put("drop-index", index("numbers"));
         commands.put("colocate", new Colocation("gates", List.of("gate/*"), 0));
         commands.put("drop-colocation", Map.of("name", "gates"));
+        commands.put("set-quota", Quota.ofShares("gate/*", 1 << 20, 5));
+        commands.put("drop-quota", Map.of("pattern", "gate/*"));
         commands.put("revoke", new Revocation(Revocation.Kind.SUBJECT, "clerk", 1, Integer.MAX_VALUE));
         commands.put("move", Order.forMove("old", 2));
         commands.put("drain", Order.forServer(4));
@@ -227,6 +231,8 @@ class RequestsInEveryStateTest {
             }
             case HEALTHY -> {}
             case FULL -> fill();
+            case BEYOND_QUOTAS ->
+                story.await(client.hawser().adminAsync("set-quota", Json.write(Quota.ofShares("*", 1, 1))));
             case READ_ONLY -> story.await(client.hawser().adminAsync("start-read-only", "{}"));
         }
     }

@@ -93,6 +93,7 @@ public final class Lane {
             MemoryBudget openShares,
             SeniorReaders seniorReaders,
             AtomicLong sessionNumbers,
+            Rates rates,
             Loads loads) {}
 
     /** Makes a lane. This alone may be done on any thread. */
@@ -125,6 +126,7 @@ public final class Lane {
                 new Exchange(routes, courier, paths, shared.catalog),
                 new Budget(MAX_REQUESTS, MAX_REQUESTS_PER_SESSION, shared.memory),
                 new FullHeaps(shared.heap, paths.liveness()),
+                shared.rates,
                 shared.replies,
                 shared.pages,
                 shared.lookups,

@@ -46,6 +46,7 @@ record Services(
         Exchange history,
         Budget requests,
         FullHeaps fullHeaps,
+        Rates rates,
         MemoryBudget replies,
         MemoryBudget pages,
         LookupRoom lookups,

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.sessions;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
@@ -11,6 +12,7 @@ import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.access.Authenticator;
@@ -59,6 +61,7 @@ final class Session implements Caller, Fetches.Reader {
     private final Requests requests;
     private final Origins.OfSession origins;
     private final Referrals.OfSession referrals;
+    private final Rates.OfSession rates;
     private final boolean operators;
     private final boolean shortcut;
     private Identity identity;
@@ -120,6 +123,8 @@ final class Session implements Caller, Fetches.Reader {
         this.committer = services.commits().newCommitter(this);
         this.turnTaker = services.turns().newTaker(this, shortcut);
         this.origins = services.origins().newSession(identity.owner());
+        this.rates = services.rates()
+        .new OfSession(identity.name(), services.routes().loop());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, outlet);
         this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators);
@@ -271,6 +276,14 @@ final class Session implements Caller, Fetches.Reader {
                 origins.admit(attempt.id()) ? services.fullHeaps().problemWith(attempt, identity) : Origins.TOO_MANY;
         if (problem != null) {
             refuse(attempt, problem);
+            return;
+        }
+        Problem excess = rates.tryPay(bytes);
+        if (excess != null) {
+            // The process then sends less, and sends the attempt again while it has time.
+            services.turns().end(this, attempt.id());
+            send(new ToProcess.HoldBack());
+            refuse(attempt, excess);
             return;
         }
         TurnIfDenied ifDenied = services.turns().ifDenied(turnTaker, submit, bytes);
@@ -485,6 +498,9 @@ final class Session implements Caller, Fetches.Reader {
             services.accessLog().onRefused(identity, address, failed.problem());
         } else if (message instanceof ToProcess.Refused refused) {
             services.accessLog().onRefused(identity, address, refused.problem());
+        } else if (message instanceof ToProcess.Denied denied && denied.denial().reason() == Denial.Reason.QUOTA) {
+            outlet.send(QuotaDenials.explained(denied, services.catalog(), outlet.speaks(Quotas.FIRST_VERSION)));
+            return;
         }
         outlet.send(message);
     }

@@ -69,6 +69,7 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
                 case DENIED -> 403;
                 case TOO_LARGE -> 413;
                 case OVERLOADED -> 429;
+                case QUOTA -> 507;
                 default -> 503;
             };
             return new Answer(

@@ -10,6 +10,8 @@ import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * denied here can always be split.
  *
  * <p>An attempt whose patches might make an object too large is tried too, as only merging them can tell. And while
- * the cluster is full, so is every attempt that does more than delete, to see whether it would grow the data.
+ * the cluster is full, so is every attempt that does more than delete, to see whether it would grow the data. So is one that
+ * might take a share beyond its quota.
  */
 public final class Rehearsal {
     private static final long MAX_ATTEMPT_BYTES = 8 << 20;
@@ -45,8 +48,13 @@ public final class Rehearsal {
     /** The object that a patch copies is neither logged nor sent, and replaces one of its own size. */
     private static final int COPIED_BYTES_PER_BYTE = 16;
 
+    /** An append or a place adds no more than two objects with the longest keys. */
+    private static final long ORDER_BYTES = 2 * ShareObjects.heldBytes(Key.MAX_DERIVED_BYTES, Key.MAX_DERIVED_BYTES);
+
     private final IntFunction<ShareView> shares;
     private final boolean estimates;
+    private GrowthLimits limits = GrowthLimits.NONE;
+    private boolean isAnyShareLimited;
     private long rehearsedBytes;
     private boolean growthForbidden;
 
@@ -63,8 +71,43 @@ public final class Rehearsal {
         growthForbidden = true;
     }
 
-    public boolean isGrowthForbidden() {
-        return growthForbidden;
+    public void limitGrowth(GrowthLimits given) {
+        limits = given;
+        isAnyShareLimited = given.limitAnyShare();
+    }
+
+    /** Returns false only if a plain attempt is sure to have room. */
+    public boolean mayStopGrowth(PlainAttempts attempts, int attempt) {
+        if (growthForbidden || !isAnyShareLimited) {
+            return growthForbidden;
+        }
+        for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
+            long mostBytes = 0;
+            for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
+                mostBytes += ShareObjects.heldBytes(
+                        attempts.keyEnd(write) - attempts.keyStart(write),
+                        attempts.writeEnd(write) - attempts.writeStart(write) + Growth.COUNTER_BYTES);
+            }
+            if (mostBytes > limits.roomIn(attempts.share(part))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean mayPassQuota(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            long mostBytes = 0;
+            for (Write write : part.writes()) {
+                mostBytes += write.changesAnOrder()
+                        ? ORDER_BYTES + ShareObjects.heldBytes(0, write.fieldBytes())
+                        : ShareObjects.heldBytes(write.key().length(), Growth.bytesOf(write));
+            }
+            if (mostBytes > limits.roomIn(part.share())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -93,7 +136,7 @@ public final class Rehearsal {
                 return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), key);
             }
         }
-        return (growthForbidden && mayGrow)
+        return (mayGrow && (growthForbidden || (isAnyShareLimited && mayPassQuota(attempt))))
                         || places > 1
                         || (patches > FEW_PATCHES
                                 ? !(estimates && tryEstimate(attempt))
@@ -135,6 +178,7 @@ public final class Rehearsal {
     private @Nullable Obstacle rehearse(Attempt attempt) {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
         long grownBytes = 0;
+        int leasing = 0;
         for (Part part : attempt.parts()) {
             ShareView share = shares.apply(part.share());
             var copy = new Trial(share.copyOfObjects());
@@ -149,19 +193,30 @@ public final class Rehearsal {
                     return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
                 }
             }
+            long partBytes = 0;
             for (Key key : copy.changed) {
-                grownBytes += ShareObjects.heldBytes(key.length(), copy.objects.sizeOf(key))
+                if (LeaseNote.KEYS.contains(key) && copy.objects.sizeOf(key) >= 0) {
+                    leasing = part.share();
+                }
+                partBytes += ShareObjects.heldBytes(key.length(), copy.objects.sizeOf(key))
                         - ShareObjects.heldBytes(key.length(), share.sizeOf(key));
             }
+            if (partBytes > limits.roomIn(part.share())) {
+                return Obstacle.lasting(Denial.Reason.QUOTA, part.share(), Key.EMPTY);
+            }
+            grownBytes += partBytes;
         }
-        return grownBytes > 0 ? new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false) : null;
+        boolean hasRoom = !growthForbidden
+                || grownBytes <= 0
+                || (leasing != 0 && limits.tryTakeFromLeaseReserve(leasing, grownBytes));
+        return hasRoom ? null : new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false);
     }
 
     /** A copy of a share, which counts what the changes to it cost. */
     private final class Trial implements Workspace {
         final ObjectEditor objects;
 
-        /** They are noted only while growth is forbidden. */
+        /** They are noted only while growth is limited. */
         final Set<Key> changed = new HashSet<>();
 
         Trial(ObjectEditor objects) {
@@ -192,7 +247,7 @@ public final class Rehearsal {
                         ? size / COPIED_BYTES_PER_BYTE
                         : BYTES_PER_CHANGE + change.key().length() + size;
             }
-            if (growthForbidden) {
+            if (growthForbidden || isAnyShareLimited) {
                 changed.add(change.key());
             }
         }

@@ -5,9 +5,11 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Findings;
 import dev.hawser.server.store.log.Command;
+import dev.hawser.server.store.log.GrowthLimits;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.log.Rehearsal;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +68,12 @@ final class Rules {
         return command.leavesMarks() ? new Vote.Yes(time) : new Vote.Committed(time);
     }
 
-    boolean isGrowthForbidden() {
-        return rehearsal.isGrowthForbidden();
+    void limitGrowth(GrowthLimits limits) {
+        rehearsal.limitGrowth(limits);
+    }
+
+    boolean mayStopGrowth(PlainAttempts attempts, int attempt) {
+        return rehearsal.mayStopGrowth(attempts, attempt);
     }
 
     private @Nullable Obstacle obstacleTo(Attempt attempt, int fedBytes) {

@@ -1,0 +1,93 @@
+package dev.hawser.server.store.leader;
+
+import dev.hawser.kernel.keys.IntMap;
+import dev.hawser.server.directory.Quota;
+import dev.hawser.server.directory.Quotas;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.log.GrowthLimits;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+
+/** Holds a leader's shares to the sizes of their quotas, and keeps a little room for leases while the cluster is full. */
+final class ShareQuotas implements GrowthLimits {
+    private static final long MOST_BYTES_OF_A_LEASE = 4 << 10;
+    private static final long RESERVE_BYTES = 4 << 20;
+
+    /** Whoever has filled the cluster may write only some shares, and cannot use up the reserve of the others. */
+    private static final long RESERVE_BYTES_OF_A_SHARE = 256 << 10;
+
+    private static final int MOST_CACHED = 1 << 16;
+
+    private final GroupContext context;
+    private final IntToLongFunction bytesOf;
+    private final Map<Integer, Long> reservedByShare = new HashMap<>();
+    private long reservedBytes;
+    private IntMap<Long> limits = new IntMap<>();
+    private int cached;
+    private Quotas quotas = Quotas.NONE;
+    private boolean limitAnyShare;
+
+    ShareQuotas(GroupContext context, IntToLongFunction bytesOf) {
+        this.context = context;
+        this.bytesOf = bytesOf;
+    }
+
+    /** Takes in the latest quotas, before each batch. */
+    @SuppressWarnings("ReferenceEquality") // An equal copy costs only the cache.
+    GrowthLimits refreshed() {
+        Quotas latest = context.roster().quotas();
+        if (latest != quotas || cached > MOST_CACHED) {
+            quotas = latest;
+            limitAnyShare = latest.limitAnySize();
+            limits = new IntMap<>();
+            cached = 0;
+        }
+        if (reservedBytes > 0 && !context.heap().isClusterFull()) {
+            reservedBytes = 0;
+            reservedByShare.clear();
+        }
+        return this;
+    }
+
+    @Override
+    public boolean limitAnyShare() {
+        return limitAnyShare;
+    }
+
+    @Override
+    public long roomIn(int share) {
+        long limit = limitAnyShare ? limitOf(share) : 0;
+        return limit == 0 ? Long.MAX_VALUE : Math.max(0, limit - bytesOf.applyAsLong(share));
+    }
+
+    private long limitOf(int share) {
+        Long known = limits.get(share);
+        if (known != null) {
+            return known;
+        }
+        ShareEntry entry = context.roster().share(share);
+        if (entry == null) {
+            // This server has yet to hear of the share's creation.
+            return 0;
+        }
+        Quota quota = quotas.strictest(entry.name(), Quota::bytesEach);
+        long limit = quota == null ? 0 : quota.bytesEach();
+        limits.put(share, limit);
+        cached++;
+        return limit;
+    }
+
+    @Override
+    public boolean tryTakeFromLeaseReserve(int share, long bytes) {
+        if (bytes > MOST_BYTES_OF_A_LEASE
+                || reservedBytes + bytes > RESERVE_BYTES
+                || reservedByShare.getOrDefault(share, 0L) + bytes > RESERVE_BYTES_OF_A_SHARE) {
+            return false;
+        }
+        reservedBytes += bytes;
+        reservedByShare.merge(share, bytes, Long::sum);
+        return true;
+    }
+}
