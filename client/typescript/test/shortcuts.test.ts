@@ -210,6 +210,23 @@ describe('a turn on a hot key', () => {
     expect(leader.take('submit').snapshot).toBe(102);
   });
 
+  test('hurries the other shares at an early grant, and reports only the wait beyond the hot share', async () => {
+    const { gateway, leader, successor: follower, rewriteSlot } = await hotYard();
+    await gateway.say(hintWithFollower());
+    await pass(300);
+    await rewriteSlot();
+    await leader.say(hintWithFollower(), wire.grantedAt(leader.take('askTurn'), 102));
+    expect(gateway.take('hurry').time).toBe(102);
+    await pass(5);
+    await follower.say(add(YARD, 102), end(102));
+    await pass(3);
+    expect(leader.takeAll('submit')).toEqual([]);
+
+    await gateway.say(add(YARD, 102), add(BERTH, 102), end(102));
+    expect(leader.take('waited').micros).toBe(3000);
+    expect(leader.take('submit').snapshot).toBe(102);
+  });
+
   test('does not report a wait for an excerpt that is late, since no lag would make up for that', async () => {
     const { gateway, leader, rewriteSlot } = await hotYard();
     await rewriteSlot();

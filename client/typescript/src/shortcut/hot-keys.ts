@@ -13,6 +13,7 @@ export interface ShareKey {
 interface Hint extends ShareKey {
   /** Where the key's shortcut would go. It is empty if the key needs none. */
   readonly gateway: string;
+  readonly followers?: readonly string[] | undefined;
   /** Counts the hints so far. A browser's clock is too coarse to order a hint against a request. */
   readonly number: number;
   readonly heardAtMs: number;
@@ -28,16 +29,13 @@ export class HotKeys {
   /** The oldest hint comes first. */
   readonly #hints = new Map<string, Hint>();
 
-  /** Only a sole data group names its followers, so the latest hint speaks for all keys. */
-  #followers: readonly string[] = [];
-
   get all(): Hint[] {
     return [...this.#hints.values()];
   }
 
-  /** The gateways on the servers that follow the hot keys' leader. */
+  /** The gateways on the servers that follow the hot keys' leaders. */
   get followers(): readonly string[] {
-    return this.isEmpty ? [] : this.#followers;
+    return [...new Set(this.all.flatMap((hint) => hint.followers ?? []))];
   }
 
   get isEmpty(): boolean {
@@ -45,7 +43,6 @@ export class HotKeys {
   }
 
   remember(hint: Incoming<'hotKey'>): void {
-    this.#followers = hint.followers ?? [];
     this.#hints.delete(nameOf(hint));
     this.#hints.set(nameOf(hint), { ...hint, number: ++this.hintCount, heardAtMs: performance.now() });
     if (this.#hints.size > MAX_KEYS) this.#hints.delete(this.#hints.keys().next().value!);
@@ -54,6 +51,14 @@ export class HotKeys {
   /** Returns undefined if the key is not hot. */
   gatewayOf(key: ShareKey): string | undefined {
     return this.#hints.get(nameOf(key))?.gateway;
+  }
+
+  /** Returns the hot shares that the gateway's server leads, or else those that it follows. A grant must not wait for a group that it only follows. */
+  sharesAt(gateway: string): number[] {
+    const led = this.all.filter((hint) => hint.gateway === gateway);
+    return (led.length > 0 ? led : this.all.filter((hint) => hint.followers?.includes(gateway))).map(
+      ({ share }) => share,
+    );
   }
 
   /** Takes what `hintCount` was when a turn on the key was asked for. Had the key still been hot, a hint would have come before the grant. */

@@ -42,9 +42,16 @@ export interface Surroundings {
   readonly bookmarksToShare: readonly Bookmark[];
   isIdleAtFollower(shortcut: Shortcut): boolean;
   askForExcerpt(): void;
+  onView(): void;
   onAnswer(answer: ShortcutAnswer): void;
   onFailed(shortcut: Shortcut): void;
   onOtherEra(shortcut: Shortcut): void;
+}
+
+/** An early grant that came before the other shares had reached its view. */
+interface Lacking {
+  readonly early: Incoming<'turnGrantedAt'>;
+  onlyOthersSinceMs?: number;
 }
 
 /**
@@ -71,6 +78,7 @@ export class Shortcut {
   /** In order of the views that they need. */
   readonly #awaitingView = new Map<TransactionId, WaitingGrant>();
   readonly #frame = new Map<number, Writer>();
+  #lacking: Lacking | undefined;
   #frameBytes = 0;
   #frameEnd = 0;
   #knownView = 0;
@@ -116,10 +124,11 @@ export class Shortcut {
 
   /** Passes on the grants whose view has come. */
   onView(): void {
+    if (this.#lacking) this.#reportEarlyWait(this.#lacking);
     for (const [id, { grant, view, cameAtMs, lagFellShort }] of this.#awaitingView) {
       if (view > this.around.intake.received) return;
       this.#awaitingView.delete(id);
-      if (lagFellShort) this.send({ kind: 'waited', id, micros: Math.round(1000 * (performance.now() - cameAtMs)) });
+      if (lagFellShort) this.#reportWait(id, cameAtMs);
       this.around.onAnswer(grant);
     }
   }
@@ -230,6 +239,7 @@ export class Shortcut {
         return around.onAnswer(message);
       case 'turnGrantedAt':
         this.#awaitingGrant.delete(message.id);
+        this.#awaitOtherShares(message);
         return around.onAnswer(message);
       case 'turnGranted':
         return this.#onGrant(message);
@@ -242,6 +252,31 @@ export class Shortcut {
       case 'hotKey':
         return around.onAnswer(message);
     }
+  }
+
+  /** Has the other shares brought to the grant's view while the hot group replicates its commit. */
+  #awaitOtherShares(early: Incoming<'turnGrantedAt'>): void {
+    const { intake, connection } = this.around;
+    const others = intake.openShares.filter((share) => !this.shares.includes(share));
+    if (intake.has(others, early.view)) return;
+    this.#lacking = { early };
+    connection.send({ kind: 'hurry', time: early.view });
+  }
+
+  /** Times the wait of an early grant for the other shares, and tells the leader of it. */
+  #reportEarlyWait(lacking: Lacking): void {
+    const { early, onlyOthersSinceMs } = lacking;
+    const { intake, awaitsExcerpt } = this.around;
+    if (early.view <= intake.received) {
+      this.#lacking = undefined;
+      if (onlyOthersSinceMs !== undefined && this.carried.has(early.id)) this.#reportWait(early.id, onlyOthersSinceMs);
+    } else if (!awaitsExcerpt && intake.has(this.shares, early.view)) {
+      lacking.onlyOthersSinceMs ??= performance.now();
+    }
+  }
+
+  #reportWait(id: TransactionId, sinceMs: number): void {
+    this.send({ kind: 'waited', id, micros: Math.round(1000 * (performance.now() - sinceMs)) });
   }
 
   #onGrant(grant: Incoming<'turnGranted'>): void {
@@ -286,6 +321,8 @@ export class Shortcut {
     this.#frameEnd = view;
     this.#knownView = Math.max(this.#knownView, view);
     intake.onRuns(runs);
+    // Another shortcut may carry a turn that now lacks only the other shares.
+    if (view > intake.received) this.around.onView();
     if (this.around.isIdleAtFollower(this)) return;
     if (view > intake.received) connection.send({ kind: 'hurry', time: view });
     // Nobody waits for this process now, so there is time to spare the main session the same entries.

@@ -307,8 +307,7 @@ export class Shortcuts implements Surroundings {
 
   /** A group's shares all lag alike, so an excerpt from the main session would never bring any of them far enough. */
   #sharesFor(gateway: string): number[] {
-    const isFollower = this.hotKeys.followers.includes(gateway);
-    const hot = this.hotKeys.all.filter((hint) => isFollower || hint.gateway === gateway).map((hint) => hint.share);
+    const hot = this.hotKeys.sharesAt(gateway);
     const open = this.intake.openShares;
     const groups = hot.filter((share) => open.includes(share)).map((share) => this.#groupOf.get(share));
     const isBeside = (share: number) => this.#groupOf.has(share) && groups.includes(this.#groupOf.get(share));

@@ -132,6 +132,11 @@ export class Intake {
     return this.received > this.#mainView;
   }
 
+  /** Tells whether some shares have all been brought up to a time. */
+  has(shares: readonly number[], time: number): boolean {
+    return shares.every((share) => this.#knownThrough(share) >= time);
+  }
+
   #knownThrough(share: number): number {
     return Math.max(this.received, this.#ahead.get(share)?.at(-1)?.through ?? 0);
   }

@@ -249,6 +249,27 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
+    void anEarlyGrantHurriesTheOtherSharesAndOnlyTheWaitBeyondTheHotShareIsReported() {
+        var follower = new ScriptedGateway(loop);
+        gateway.others.put("follower:1", follower);
+        var hint = new ToProcess.HotKey(YARD, Key.of("slot"), LEADER, List.of("follower:1"));
+        gateway.send(hint);
+        loop.passMillis(300);
+        rewriteSlot("!");
+        ToGateway.AskTurn ask = askedOf(leader);
+        leader.send(hint, new ToProcess.TurnGrantedAt(ask.id(), ask.turn(), 7, 1_000_000, 102));
+        assertThat(gateway.take(ToGateway.Hurry.class).time()).isEqualTo(102);
+        loop.passMillis(5);
+        follower.send(add(YARD, 102), end(102));
+        loop.passMillis(3);
+        assertThat(leader.takeAll(ToGateway.Submit.class)).isEmpty();
+
+        gateway.send(add(YARD, 102), add(BERTH, 102), end(102));
+        assertThat(leader.take(ToGateway.Waited.class).micros()).isEqualTo(3_000);
+        assertThat(leader.take(ToGateway.Submit.class).attempt().snapshot()).isEqualTo(102);
+    }
+
+    @Test
     void anEntryThatSeveralSourcesBringIsAppliedOnce() {
         gateway.send(berthThrough(102, add(BERTH, 101)), berthThrough(104, add(BERTH, 101), add(BERTH, 104)));
         leader.send(add(YARD, 101), add(YARD, 102), end(102));

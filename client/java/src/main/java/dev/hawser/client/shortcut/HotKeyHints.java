@@ -3,8 +3,11 @@ package dev.hawser.client.shortcut;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,21 +17,17 @@ final class HotKeyHints {
 
     private record Place(int share, Key key) {}
 
-    private record Hint(String gateway, long heardAtMicros) {}
+    private record Hint(String gateway, List<String> followers, long heardAtMicros) {}
 
     /** The oldest hint comes first. */
     private final Map<Place, Hint> hints = new LinkedHashMap<>();
 
-    /** Only a sole data group names its followers, so the latest hint speaks for all keys. */
-    private List<String> followers = List.of();
-
     void remember(ToProcess.HotKey hint, long nowMicros) {
-        followers = hint.followers();
         var place = new Place(hint.share(), hint.key());
         if (hints.remove(place) == null && hints.size() == MAX_KEYS) {
             hints.remove(hints.keySet().iterator().next());
         }
-        hints.put(place, new Hint(hint.gateway(), nowMicros));
+        hints.put(place, new Hint(hint.gateway(), hint.followers(), nowMicros));
     }
 
     boolean isEmpty() {
@@ -42,9 +41,11 @@ final class HotKeyHints {
         return hint == null ? null : hint.gateway;
     }
 
-    /** Returns the gateways on the servers that follow the hot keys' leader. */
-    List<String> followers() {
-        return hints.isEmpty() ? List.of() : followers;
+    /** Returns the gateways on the servers that follow the hot keys' leaders. */
+    Set<String> followers() {
+        Set<String> followers = new LinkedHashSet<>();
+        hints.values().forEach(hint -> followers.addAll(hint.followers));
+        return followers;
     }
 
     /** Returns all gateways to which a shortcut would help, the leaders' first. */
@@ -55,9 +56,15 @@ final class HotKeyHints {
                 .toList();
     }
 
+    /** Returns the hot shares that the gateway's server leads, or else those that it follows. A grant must not wait for a group that it only follows. */
     List<Integer> sharesAt(String gateway) {
+        List<Integer> led = sharesOf(hint -> hint.gateway.equals(gateway));
+        return led.isEmpty() ? sharesOf(hint -> hint.followers.contains(gateway)) : led;
+    }
+
+    private List<Integer> sharesOf(Predicate<Hint> which) {
         return hints.entrySet().stream()
-                .filter(hint -> hint.getValue().gateway.equals(gateway) || followers.contains(gateway))
+                .filter(hint -> which.test(hint.getValue()))
                 .map(hint -> hint.getKey().share)
                 .distinct()
                 .sorted()

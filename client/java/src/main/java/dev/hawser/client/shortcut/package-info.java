@@ -7,14 +7,14 @@
  * and the key's writers then open a second session to the leader's own server, a <b>shortcut</b>, which takes four. It
  * holds only the shares of that one group, and the hub there keeps only their tails.
  *
- * <p>With one data group that is all of them, so the grant carries the view. Most of it goes ahead, while the last
+ * <p>Mostly that is all of the process's shares, so the grant carries the view. Most of it goes ahead, while the last
  * holder's attempt is replicated. That attempt has a small batch of its own (journal/decisions/store/one-group-handoff.md).
  *
- * <p>If that group has three replicas, the writers also have shortcuts to the followers' servers, and a handoff takes three hops. The
+ * <p>If the group has three replicas, the writers also have shortcuts to the followers' servers, and a handoff takes three hops. The
  * leader's grant comes early and names a view. The followers send a frame with each commit to whoever is next, and the first
  * frame that reaches that view begins the turn (journal/decisions/store/three-hops.md).
  *
- * <p>With several groups, a holder's other shares still come from its gateway. Just before it asks for the turn, and
+ * <p>A body's snapshot counts as its process's view, so a holder with shares in other groups needs those too, from its gateway. Just before it asks for the turn, and
  * again when it hears that it is next, the process fetches an <b>excerpt</b> of them: each share's entries as far as
  * that share is closed. Entries up to a closed time are the same from any source, so the view is simply the lowest time
  * to which all open shares have been brought. Thanks to the lag, the excerpt nearly always reaches far enough, and the

@@ -210,6 +210,11 @@ public final class Intake {
         advance();
     }
 
+    /** Tells whether some shares have all been brought up to a time. */
+    public boolean has(List<Integer> shares, long time) {
+        return shares.stream().allMatch(share -> knownThrough(share) >= time);
+    }
+
     private long knownThrough(int share) {
         Deque<Run> runs = ahead.get(share);
         return runs == null ? received() : Math.max(received(), runs.getLast().through());

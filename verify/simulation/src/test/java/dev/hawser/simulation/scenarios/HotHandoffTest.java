@@ -44,6 +44,15 @@ class HotHandoffTest {
         assertThat(commitsInTwoSeconds()).isGreaterThan(900);
     }
 
+    /** A hop takes from 1 to 2 ms, and the write to a disk counts as a third of one. */
+    @Test
+    void whereHopsAreLongThreeOfThemDo() {
+        story.cluster.network().setWeather(Weather.calm(2_000));
+        story.passMillis(1_000);
+
+        assertThat(2_000 / 1.5 / commitsInTwoSeconds()).isLessThan(3.8);
+    }
+
     @Test
     void aSlowGroupBesideItDoesNotSlowTheHandoff() {
         int calm = commitsInTwoSeconds();
@@ -52,7 +61,13 @@ class HotHandoffTest {
         story.cluster.meshes().makeLate(story.leaderOf("share1").id(), Micros.ofMillis(10));
         story.passMillis(500);
 
-        assertThat(commitsInTwoSeconds()).isGreaterThan(calm * 8 / 10);
+        // A call ends when its view has the commit, which takes 20 ms now. So eight writers cannot fill the queue.
+        assertThat(commitsInTwoSeconds()).isGreaterThan(780);
+        var more = new Writers(story, 8, List.of(gateway))
+                .repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
+        story.passMillis(2_000);
+        more.resetScore();
+        assertThat(commitsInTwoSeconds() + more.commits()).isGreaterThan(calm * 8 / 10);
     }
 
     @Test

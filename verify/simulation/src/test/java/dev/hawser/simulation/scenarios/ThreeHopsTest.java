@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Writers queue for one object in a sole group. A hop takes from 1 to 2 ms, and the write to a disk counts as a third of one. */
+/** Writers queue for one object. A hop takes from 1 to 2 ms, and the write to a disk counts as a third of one. */
 @SuppressWarnings("NullAway.Init") // Each story begins with a cast of its own.
 class ThreeHopsTest {
     private static final double HOP_MILLIS = 1.5;
@@ -34,6 +34,28 @@ class ThreeHopsTest {
 
         assertThat(hopsPerHandoff()).isLessThan(3.6);
         assertThat(crowd.attemptsPerCommit()).isLessThan(2.02);
+    }
+
+    @Test
+    void soItDoesBesideASlowAndBusyGroupInWhichTheWritersHaveNoShare() {
+        story = new Scenario(Shape.plain(3, 3, 2).withGatewaysOnStores());
+        List<SimulatedServer> apart = List.of(story.cluster.addServer(false, true));
+        apart.get(0).start();
+        story.cluster.awaitReady();
+        story.cluster.network().setWeather(Weather.calm(2_000));
+        new Writers(story, 4, apart)
+                .repeat(
+                        "ordinary",
+                        (writer, tx) -> writer.share("share1").counter("n").add(tx, 1));
+        crowd = new Writers(story, 18, () -> new Writer(story, List.of("share0"), apart))
+                .repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
+        story.passMillis(2_500);
+        assertThat(hopsPerHandoff()).isLessThan(3.6);
+
+        assertThat(story.leaderOf("share1")).isNotEqualTo(story.leaderOf("share0"));
+        story.cluster.meshes().makeLate(story.leaderOf("share1").id(), Micros.ofMillis(10));
+
+        assertThat(hopsPerHandoff()).isLessThan(3.8);
     }
 
     @Test
@@ -70,8 +92,9 @@ class ThreeHopsTest {
     void noBodySeesTheLastHoldersWriteWhileOnlyTheLeaderHasIt() {
         begin(3, Versions.CLUSTER.newest(), false);
         SimulatedServer leader = story.leaderOf("share0");
-        followers().forEach(follower -> follower.process().pause(Micros.ofMillis(200)));
         List<Message> grants = watch(ToProcess.TurnGrantedAt.class::isInstance);
+        story.passMillis(20);
+        followers().forEach(follower -> follower.process().pause(Micros.ofMillis(200)));
         story.passMillis(20);
         assertThat(grants).isNotEmpty();
         long grantedView = ((ToProcess.TurnGrantedAt) grants.get(grants.size() - 1)).view();

@@ -286,9 +286,9 @@ public final class FrameStream {
         keepingUp.start(through);
     }
 
-    /** Tells whether the session's shares are in the only data group, and the hub does not have them up to the time. */
-    public boolean awaitsSoleGroup(long time) {
-        return routes.hub().hasSoleGroup() && open.closed() < time;
+    /** Tells whether the hub lacks some of the session's shares up to the time. */
+    public boolean awaitsFeed(long time) {
+        return open.closed() < time;
     }
 
     /** Sends a frame that reaches as far as the hub has all the shares. A shortcut with an old view first waits to be told a newer one. */

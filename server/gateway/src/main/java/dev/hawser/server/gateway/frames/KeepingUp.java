@@ -33,10 +33,8 @@ final class KeepingUp {
         long nowMicros = routes.loop().nowMicros();
         through = time;
         untilMicros = nowMicros + routes.silence().tickMicros();
-        if (routes.hub().hasSoleGroup()) {
-            for (GroupProgress group : open.groups()) {
-                group.preferFollowerUntil(nowMicros + routes.silence().microsOf(OWN_FEED_TICKS));
-            }
+        for (GroupProgress group : open.groups()) {
+            group.preferFollowerUntil(nowMicros + routes.silence().microsOf(OWN_FEED_TICKS));
         }
         step();
     }

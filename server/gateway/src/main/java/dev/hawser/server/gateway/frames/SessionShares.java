@@ -89,10 +89,12 @@ public final class SessionShares {
         open.want(routes, time);
     }
 
-    /** See {@link dev.hawser.server.gateway.lane.Caller#isBehindOutside}. */
-    public boolean isBehindOutside(int group, long time) {
-        return Arrays.stream(open.shares())
-                .anyMatch(share -> share.group() != group && share.tap().closed() < time);
+    /** See {@link dev.hawser.server.gateway.lane.Caller#isBehindOnlyOutside}. */
+    public boolean isBehindOnlyOutside(int group, long time) {
+        return open.groups().length > 1
+                && routes.hub().progress(group).closed().last() >= time
+                && Arrays.stream(open.shares())
+                        .anyMatch(share -> share.group() != group && share.tap().closed() < time);
     }
 
     /** Returns why there will be no more frames, if the hub has no room for one of the open shares, or else null. */

@@ -40,8 +40,8 @@ public interface Caller {
     /** Hurries a frame that reaches the time, and runs the task right after it, or within this call if it has been sent. */
     Timer afterFrame(long time, Runnable task);
 
-    /** Tells whether one of the session's shares in some other group has yet to close the time. */
-    boolean isBehindOutside(int group, long time);
+    /** Tells whether the group has closed the time, and one of the session's shares in some other group has not. */
+    boolean isBehindOnlyOutside(int group, long time);
 
     /** Passes on that the session's turn is next in line, if the process has a use for that. */
     void onTurnIsNext();

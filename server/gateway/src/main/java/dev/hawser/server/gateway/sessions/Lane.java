@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Layout;
+import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.GatewayReport;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.access.AccessLog;
@@ -269,13 +270,15 @@ public final class Lane {
         }
     }
 
-    /** Only among three voters can a follower tell by itself that a batch is committed, and only a sole group's follower feeds a hub. */
+    /** Only among three voters can a follower tell by itself that a batch is committed. */
     private ToProcess.HotKey hintOf(ToLane.HotKey hot) {
         Catalog catalog = services.catalog();
         Layout layout = catalog.layout();
-        List<Integer> voters = layout == null || !catalog.hasSoleDataGroup()
-                ? List.of()
-                : layout.group(layout.dataGroups().get(0)).wanted();
+        ShareEntry share = catalog.share(hot.share());
+        List<Integer> voters =
+                layout == null || share == null || !layout.dataGroups().contains(share.group())
+                        ? List.of()
+                        : layout.group(share.group()).wanted();
         List<String> followers = voters.size() != 3 || !voters.contains(hot.leader())
                 ? List.of()
                 : voters.stream()

@@ -546,8 +546,8 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
-    public boolean isBehindOutside(int group, long time) {
-        return frames.shares().isBehindOutside(group, time);
+    public boolean isBehindOnlyOutside(int group, long time) {
+        return frames.shares().isBehindOnlyOutside(group, time);
     }
 
     @Override
@@ -569,7 +569,7 @@ final class Session implements Caller, Fetches.Reader {
 
     @Override
     public void grantAhead(ToProcess.TurnGrantedAt grant) {
-        if (outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION) && frames.awaitsSoleGroup(grant.view())) {
+        if (outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION) && frames.awaitsFeed(grant.view())) {
             send(grant);
         }
     }

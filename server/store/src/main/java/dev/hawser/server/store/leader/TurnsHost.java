@@ -28,26 +28,27 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
 
     @Override
     public @Nullable Runnable grantAhead(Mailbox lane, ToGroup.QueueForTurn request, long time) {
-        if (!context.isSoleGroup()) {
-            // The next in line would fetch its other shares too soon.
+        if (request.scope() != ToGroup.QueueForTurn.Scope.ONE_GROUP) {
+            // Its lane keeps the lease, which must not run while a batch is replicated.
             return null;
         } else if (lane.server() == context.courier().self()) {
             grant(lane, request, time);
-            return () -> {};
+            // From the second word on, the lane can tell that a holder waits only for other groups.
+            return context.isSoleGroup() ? () -> {} : () -> voteRoutes.send(lane, readyAt(request, time));
         }
         // Another server's hub is fed in haste only along with a grant, so a follower holds that until it has the
         // batch.
         // It must not pass the denial that has led to the turn.
         voteRoutes.flush();
-        var ready = new ToLane.TurnReady(request.id(), request.request(), context.group(), time);
+        ToLane.TurnReady ready = readyAt(request, time);
         VoteRoutes.Ahead ahead = voteRoutes.sendAhead(lane, ready);
         return ahead == null ? null : () -> voteRoutes.send(lane, ready, ahead);
     }
 
     @Override
     public TurnKind kindOf(Mailbox lane, ToGroup.QueueForTurn request) {
-        // With several groups, a late holder mostly waits for another group, and the next would wait for that too.
-        if (!context.isSoleGroup() || !hotKeys.areWrittenBy(request, nowMicros())) {
+        // While there is a lag, a late holder mostly waits for another group, and the next would wait for that too.
+        if (margins.lagMicros() > 0 || !hotKeys.areWrittenBy(request, nowMicros())) {
             return TurnKind.ORDINARY;
         }
         return lane.server() == context.courier().self() ? TurnKind.HOT_AND_DIRECT : TurnKind.HOT;
@@ -79,10 +80,7 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
 
     @Override
     public void onNear(Mailbox lane, ToGroup.QueueForTurn request) {
-        // With several groups the process could not use an early frame, as its other shares lag behind it.
-        if (lane.server() == context.courier().self()
-                && context.isSoleGroup()
-                && hotKeys.areWrittenBy(request, nowMicros())) {
+        if (lane.server() == context.courier().self() && hotKeys.areWrittenBy(request, nowMicros())) {
             context.courier().send(lane, new ToLane.TurnIsNear(request.id()));
         }
     }
@@ -99,11 +97,15 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
 
     @Override
     public void grant(Mailbox lane, ToGroup.QueueForTurn request, long time) {
-        voteRoutes.send(lane, new ToLane.TurnReady(request.id(), request.request(), context.group(), time));
+        voteRoutes.send(lane, readyAt(request, time));
         if (hotKeys.areWrittenBy(request, nowMicros())) {
             context.courier().flush(new Mailbox(lane.server(), Mailbox.Kind.HUB, 0));
             context.courier().flush(lane);
             margins.onHotTurn();
         }
+    }
+
+    private ToLane.TurnReady readyAt(ToGroup.QueueForTurn request, long time) {
+        return new ToLane.TurnReady(request.id(), request.request(), context.group(), time);
     }
 }
