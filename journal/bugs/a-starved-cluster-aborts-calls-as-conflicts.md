@@ -1,11 +1,13 @@
 # A starved cluster aborts calls as conflicts, and does not refuse them
 
-Reports: a tester. Harm: broken promise. State: open, without a test.
+Reports: a tester. Harm: broken promise. State: fixed.
 
 **Found by** [the twelfth check of the promises](../runs/0.6.0/checking-the-promises-12.md), on `f74e2963`.
 
-**For users.** If servers and clients are far short of cores, calls can run out of time as `CONFLICT`, where they should be refused as overloaded. They apply nothing.
+**How it showed.** In two runs on four cores, 150,863 and 305,773 calls ran out of time as `CONFLICT`. They applied nothing.
 
-**How it showed.** In two runs on four cores, 150,863 and 305,773 calls ended so. After later changes to admission, a warm cluster under four times its load aborted 167. The starved runs were not repeated.
+**Cause.** A call that had lost once was blamed on its rivals, however its time had gone. In an overload most of it goes in the process's queue and in slow attempts, and [a key's line is not judged](../decisions/client/refusing-by-the-queue.md) while that queue has a backlog.
 
-**Leads.** The [rule for overload](../decisions/client/refusing-by-the-queue.md) does not judge a hot key's line while the process's own queue has a backlog. We have not traced it.
+**Fix.** Both clients refuse such a call as `OVERLOADED` while the process is congested: its queue has stood for a second, a gateway holds it back, or most of its attempts are slow. A hot key on a healthy cluster still ends calls as `CONFLICT`.
+
+**Test.** `OverloadTest.aCallThatLosesInAnOverloadAndRunsOutOfTimeIsRefusedAndNotBlamedOnItsRivals`.

@@ -118,6 +118,16 @@ test('a single burst waits, and none of it is refused', async () => {
   expect(cluster.count('committed')).toBe(1200);
 });
 
+test('so does one that needs nine tenths of the deadline, and stands for long', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 2);
+  await cluster.offer(40, 1);
+  await cluster.offer(4, 12);
+  await cluster.offer(0, 10);
+
+  expect(cluster.count('committed')).toBe(200 + 2000 + 2400);
+});
+
 test('a slow spell costs time, and nothing is refused', async () => {
   const cluster = await slowCluster();
   await cluster.offer(3, 2);

@@ -46,6 +46,11 @@ export class Admission {
     return this.#forecast.stoodMs > TUNING.staleViewMs;
   }
 
+  /** Whether all the process's calls are slow at present, whichever keys they use. */
+  get isCongested(): boolean {
+    return this.hasBacklog || this.#limiter.isHeldBack || this.#limiter.wasSlow;
+  }
+
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
   get defersBodies(): boolean {
     return !this.#hasRoom || (this.#queue.size > 0 && !this.viewStandsStill());

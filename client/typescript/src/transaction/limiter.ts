@@ -43,6 +43,11 @@ export class Limiter {
     return Math.min(this.#limit, this.#ceiling);
   }
 
+  /** Whether most attempts of the last interval took longer than is allowed. */
+  get wasSlow(): boolean {
+    return this.#lastIntervalWasSlow;
+  }
+
   get isHeldBack(): boolean {
     return this.#ceiling < TUNING.mostInFlight;
   }

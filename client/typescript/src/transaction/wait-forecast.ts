@@ -1,7 +1,7 @@
 import { TUNING } from '../tuning.js';
 import { RecentRate } from './recent-rate.js';
 
-/** The part of its time that a call may spend in a queue. The rest is for its own runs and turns. */
+/** The part of its time that a call may spend in an overloaded queue. The rest is for its own runs and turns. */
 const FOR_WAITING = 2 / 3;
 const ALWAYS_KEPT = 4;
 const LEAST_RETRY_MS = 500;
@@ -17,16 +17,23 @@ export interface Waiting {
 }
 
 /**
- * The one rule by which a queue refuses calls: a call is refused if those ahead of it would take over two thirds of the time that it has left.
- * The wait is that of the present queue at its best recent rate, so refusals end as soon as the queue is short enough, whatever came before.
+ * The one rule by which a queue refuses calls: a call is refused if it cannot get through in the time that it has left. The wait is that of the
+ * present queue at its best recent rate. So a burst or a stall that is worked off in time only delays calls, and refusals end as soon as the
+ * queue is short enough.
  *
- * The rule applies only once the queue has stood for two thirds of the call's deadline. Until then it may not have shown what it can serve, so
- * a burst or a stall only costs time. Nor does it apply to the first few calls, which keep their process's place wherever it competes.
+ * A queue that has had to refuse is overloaded, for calls with that deadline or a shorter one. It then allows a wait of two thirds of the time
+ * that is left, until it is empty or has refused nothing for a slow spell.
+ *
+ * The rule applies only once the queue has stood for two thirds of the call's deadline, as it may not have shown before what it can serve. Nor
+ * does it apply to the first few calls, which keep their process's place wherever it competes.
  */
 export class WaitForecast {
   /** The backlog of a slow spell is largest at its end, when the rate from before it must still be known. */
   readonly #rate = new RecentRate(2 * TUNING.slowSpellMs);
   #standsSinceMs = performance.now();
+  /** The longest deadline for which it is overloaded, or 0. */
+  #overloadedUpToMs = 0;
+  #refusedAtMs = 0;
   #sweep = NaN;
   /** How many calls the latest sweep has kept so far. */
   #kept = 0;
@@ -43,15 +50,25 @@ export class WaitForecast {
   /** Brings it up to date. The owner of a queue that can be empty calls this often. */
   advance(isEmpty: boolean): void {
     this.#rate.advance();
-    if (isEmpty) this.#standsSinceMs = performance.now();
+    const nowMs = performance.now();
+    if (isEmpty) this.#standsSinceMs = nowMs;
+    if (isEmpty || nowMs - this.#refusedAtMs > TUNING.slowSpellMs) this.#overloadedUpToMs = 0;
   }
 
+  /** Judges a call behind so many others, which must be refused if it says so. */
   refuses(ahead: number, deadlineMs: number, leftMs = deadlineMs): boolean {
-    return (
-      ahead >= ALWAYS_KEPT &&
-      this.stoodMs > FOR_WAITING * deadlineMs &&
-      this.#rate.msToServe(ahead) > FOR_WAITING * leftMs
-    );
+    if (ahead < ALWAYS_KEPT || this.stoodMs <= FOR_WAITING * deadlineMs) return false;
+    // A few calls may by chance be served much sooner than the rate says.
+    const refuses =
+      deadlineMs <= this.#overloadedUpToMs
+        ? this.#rate.msToServe(ahead) > FOR_WAITING * leftMs
+        : this.#rate.msToServe(ahead - Math.floor(2 * Math.sqrt(ahead))) > leftMs;
+    // Hasty calls prolong no overload for patient ones.
+    if (refuses && deadlineMs >= this.#overloadedUpToMs / 2) {
+      this.#overloadedUpToMs = Math.max(this.#overloadedUpToMs, deadlineMs);
+      this.#refusedAtMs = performance.now();
+    }
+    return refuses;
   }
 
   /** Judges a call that waits. A sweep asks this for all in the queue, oldest first, and so tells each one's place. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Problem;
@@ -18,9 +19,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
 class OverloadTest extends ClientStory {
@@ -38,6 +41,7 @@ class OverloadTest extends ClientStory {
     private int capacityPerStep = CAPACITY_PER_STEP;
     private boolean stalled;
     private boolean everyOtherLoses;
+    private Predicate<Attempt> conflicts = attempt -> false;
     private int started;
     private int bodiesRun;
     private int committed;
@@ -204,6 +208,39 @@ class OverloadTest extends ClientStory {
         assertThat(failed).singleElement().matches(OverloadTest::isOverloaded);
     }
 
+    /** Nine seconds of work are left when the load falls back to just under the capacity, and they stand for over a minute. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBurstThatCanBeServedInTimeOnlyWaitsThoughHastyCallsAreRefused(boolean hasHastyCalls) {
+        var inHaste = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1));
+        run(2, () -> start(5));
+        run(1, () -> start(100));
+        run(20, () -> {
+            start(9);
+            if (hasHastyCalls && nowMillis % 100 == 0) {
+                var unused = client.runAsync(inHaste, tx -> write(tx, "berth", "hasty" + nowMillis, "x"));
+            }
+        });
+        run(8, () -> {});
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+    }
+
+    @Test
+    void aCallThatLosesInAnOverloadAndRunsOutOfTimeIsRefusedAndNotBlamedOnItsRivals() {
+        gateway.keepsViewFresh = true;
+        run(2, () -> start(5));
+        run(3, () -> start(20));
+        var loser = rewriteTheHotSlot();
+        conflicts = attempt -> attempt.parts().get(0).share() == YARD;
+
+        run(11, () -> start(20));
+
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isNotEmpty();
+        assertThat(done(loser)).matches(OverloadTest::isOverloaded);
+    }
+
     @Test
     void aStallAtNormalLoadRefusesNothing() {
         run(2, () -> start(7));
@@ -359,6 +396,9 @@ class OverloadTest extends ClientStory {
                 if (everyOtherLoses && served % 2 == 0) {
                     gateway.send(new ToProcess.Denied(
                             attempt.id(), attempt.number(), 1, Denial.of(Denial.Reason.ABANDONED)));
+                } else if (conflicts.test(attempt)) {
+                    gateway.send(
+                            new ToProcess.Denied(attempt.id(), attempt.number(), 1, Denial.of(Denial.Reason.CONFLICT)));
                 } else {
                     commit(attempt, ++time);
                 }

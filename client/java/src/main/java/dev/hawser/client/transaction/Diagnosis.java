@@ -232,7 +232,7 @@ final class Diagnosis {
         };
     }
 
-    /** Says where the time went. Other transactions are blamed only if the body, the link and the view are not. */
+    /** Says where the time went. Other transactions are blamed only if the body, the link, the view and an overload are not. */
     Ending outOfTime(Stage stage) {
         long allowedMicros = call.timing.allowedMicros;
         long bodyMicros = call.timing.bodyMicros() + call.inBodyMicros(calls.loop.nowMicros());
@@ -279,6 +279,8 @@ final class Diagnosis {
                 || calls.viewLacksAnOverdueCommit()
                 || (obstacle == AbortReason.NOTHING_CHANGED && !call.waitCheck().isConfirmed())) {
             return staleView();
+        } else if (obstacle == AbortReason.CONFLICT && calls.admission.isCongested()) {
+            return refusedByAdmission();
         }
         return obstacle != null
                 ? aborted(obstacle)

@@ -22,6 +22,7 @@ final class Entrance {
     /** When a call that is refused now should be tried again. */
     volatile long retryAfterMicros;
 
+    private volatile long longestRefusedMicros;
     private final SharedCount inProgress = new SharedCount();
 
     /** Counts a call in, and tells whether there is memory for it. Either way it must be counted out. */
@@ -39,7 +40,20 @@ final class Entrance {
 
     /** Tells whether a new call with such a deadline is refused. */
     boolean refuses(long allowedMicros) {
-        return defersBodies() && allowedMicros < shortestDeadlineMicros;
+        boolean refuses = defersBodies() && allowedMicros < shortestDeadlineMicros;
+        if (refuses && allowedMicros > longestRefusedMicros) {
+            longestRefusedMicros = allowedMicros;
+        }
+        return refuses;
+    }
+
+    /** Returns the longest deadline that it has refused since the last call, or 0. A race may lose one refusal of many. */
+    long takeLongestRefusedMicros() {
+        long longest = longestRefusedMicros;
+        if (longest != 0) {
+            longestRefusedMicros = 0;
+        }
+        return longest;
     }
 
     /**

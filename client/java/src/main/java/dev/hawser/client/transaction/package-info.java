@@ -18,9 +18,9 @@
  *       what was sent. A slow denial counts as a slow attempt, and one that has overtaken a backlog does not count.
  *   <li><b>A limit on losses.</b> While over one attempt in twelve loses to another process, a process with over 256 in
  *       flight sends fewer, but always enough to fill its link ({@code ContentionLimit}).
- *   <li><b>One rule for refusing.</b> A call is refused if those ahead of it would take over two thirds of the time that it has left,
- *       and is told when to try again. The queue must have stood for two thirds of the call's deadline, so a burst or a
- *       stall only costs time ({@code WaitForecast}).
+ *   <li><b>One rule for refusing.</b> A call is refused if it cannot get through in the time that it has left, and is told when to
+ *       try again. So a burst or a stall only costs time. A queue that has had to refuse allows two thirds of that time
+ *       ({@code WaitForecast}).
  *   <li><b>Each queue applies that rule for itself:</b> the process's, that of each busy key or share in the process,
  *       and in a gateway that of each group. So a hot key harms only its own callers, and a gateway is protected from
  *       clients that do not hold back. A lane sends a group only what that serves in 0.3 s, and at least 256 attempts.

@@ -1,12 +1,16 @@
 package dev.hawser.kernel.runtime;
 
 /**
- * The one rule by which a queue refuses work, in a process and in a gateway: <b>a call is refused if those ahead of it would take over two
- * thirds of the time that it has left.</b> The last third is for its own runs and turns. The wait is that of the present queue at its best
- * recent rate, so refusals end as soon as the queue is short enough, whatever came before.
+ * The one rule by which a queue refuses work, in a process and in a gateway: <b>a call is refused if it cannot get through in the time that it
+ * has left.</b> The wait is that of the present queue at its best recent rate. So a burst or a stall that is worked off in time only delays
+ * calls, and refusals end as soon as the queue is short enough.
  *
- * <p>The rule applies only once the queue has stood for two thirds of the call's deadline. Until then it may not have shown what it can serve,
- * so a burst or a stall only costs time. Nor does it apply to the first few calls, which keep their process's place wherever it competes.
+ * <p>A queue that has had to refuse is <i>overloaded</i>, for calls with that deadline or a shorter one. If it stayed as long as the deadline,
+ * it would serve only calls with no time for their own runs and turns. So it then allows a wait of two thirds of the time that is left, until
+ * it is empty or has refused nothing for a slow spell.
+ *
+ * <p>The rule applies only once the queue has stood for two thirds of the call's deadline, as it may not have shown before what it can serve.
+ * Nor does it apply to the first few calls, which keep their process's place wherever it competes.
  */
 public final class WaitForecast {
     private static final int ALWAYS_KEPT = 4;
@@ -16,6 +20,11 @@ public final class WaitForecast {
     private final RecentRate rate;
     private long standsSinceMicros;
     private long sweptAtMicros = Long.MIN_VALUE;
+
+    /** The longest deadline for which it is overloaded, or 0. */
+    private long overloadedUpToMicros;
+
+    private long refusedAtMicros;
 
     /** How many calls the latest sweep has kept so far. */
     private int kept;
@@ -36,6 +45,17 @@ public final class WaitForecast {
     public void advance(long nowMicros, boolean isEmpty) {
         rate.advance(nowMicros);
         standsSinceMicros = isEmpty ? nowMicros : standsSinceMicros;
+        if (isEmpty || nowMicros - refusedAtMicros > slowSpellMicros) {
+            overloadedUpToMicros = 0;
+        }
+    }
+
+    /** Hears that a new call has been refused by {@link #shortestDeadlineMicros}. Hasty calls prolong no overload for patient ones. */
+    public void onRefused(long allowedMicros, long nowMicros) {
+        if (allowedMicros >= overloadedUpToMicros / 2) {
+            overloadedUpToMicros = Math.max(overloadedUpToMicros, allowedMicros);
+            refusedAtMicros = nowMicros;
+        }
     }
 
     /** Returns for how long the queue has not been empty. */
@@ -45,7 +65,8 @@ public final class WaitForecast {
 
     /** Returns the shortest deadline with which a new call is taken, behind so many others. */
     public long shortestDeadlineMicros(int ahead, long nowMicros) {
-        return Math.min(neededMicros(ahead), withLastThird(stoodMicros(nowMicros)));
+        long ifOverloadedMicros = Math.min(neededMicros(ahead), overloadedUpToMicros + 1);
+        return Math.min(Math.max(leastWaitMicros(ahead), ifOverloadedMicros), withLastThird(stoodMicros(nowMicros)));
     }
 
     /**
@@ -59,7 +80,9 @@ public final class WaitForecast {
             rate.advance(nowMicros);
         }
         if (withLastThird(stoodMicros(nowMicros)) > allowedMicros
-                && neededMicros(kept) > Math.max(0, deadlineMicros - nowMicros)) {
+                && (allowedMicros <= overloadedUpToMicros ? neededMicros(kept) : leastWaitMicros(kept))
+                        > Math.max(0, deadlineMicros - nowMicros)) {
+            onRefused(allowedMicros, nowMicros);
             return retryAfterMicros(kept);
         }
         kept++;
@@ -69,6 +92,11 @@ public final class WaitForecast {
     /** Returns when a call that is refused behind so many others should be tried again: once a third of them have been served. */
     public long retryAfterMicros(int ahead) {
         return Math.max(LEAST_RETRY_MICROS, Math.min(rate.microsToServe(ahead / 3), slowSpellMicros));
+    }
+
+    /** A few calls may by chance be served much sooner than the rate says. */
+    private long leastWaitMicros(int ahead) {
+        return ahead < ALWAYS_KEPT ? 0 : rate.microsToServe(ahead - (int) (2 * Math.sqrt(ahead)));
     }
 
     private long neededMicros(int ahead) {

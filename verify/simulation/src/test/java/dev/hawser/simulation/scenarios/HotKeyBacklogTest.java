@@ -217,27 +217,11 @@ class HotKeyBacklogTest {
         story.cluster.network().setWeather(USUAL);
         offer(15);
 
-        List<Call> calls = offer(1, 20);
-        calls.addAll(offer(10));
-        story.passMillis(10_000);
-
-        assertThat(calls).allMatch(Call::hasCommitted);
-    }
-
-    @Test
-    void aBurstThatNeedsNearlyAWholeDeadlineLosesFewCallsAndNoneRunsOutOfTime() {
-        story.cluster.network().setWeather(USUAL);
-        offer(15);
-
         List<Call> calls = offer(1, 30);
         calls.addAll(offer(10));
         story.passMillis(10_000);
 
-        assertThat(calls)
-                .filteredOn(call -> !call.hasCommitted())
-                .hasSizeLessThan(calls.size() / 100)
-                .allMatch(call -> call.outcome instanceof Outcome.Refused<?> refused
-                        && refused.reason() == RefusalReason.OVERLOADED);
+        assertThat(calls).allMatch(Call::hasCommitted);
     }
 
     @Test

@@ -74,9 +74,13 @@ final class GroupLoad {
     }
 
     boolean isFull(long nowMicros) {
-        return !heldBack.isEmpty()
-                && forecast.shortestDeadlineMicros(awaited + heldBack.size(), nowMicros)
-                        > silence.microsOf(DEADLINE_TICKS);
+        long deadlineMicros = silence.microsOf(DEADLINE_TICKS);
+        boolean isFull = !heldBack.isEmpty()
+                && forecast.shortestDeadlineMicros(awaited + heldBack.size(), nowMicros) > deadlineMicros;
+        if (isFull) {
+            forecast.onRefused(deadlineMicros, nowMicros);
+        }
+        return isFull;
     }
 
     /** Tells whether an attempt that took so long has waited in a backlog, and not just for a slow link or an election. */
