@@ -36,6 +36,10 @@ After a recovery, which starts a new history, it must be told of the gap, and be
 
 Not in the sets: a merge that is under way.
 
+## Format 11
+
+`05b0e515` has the first folders of this format. `79dd86aa` adds packed history, the directory's files of changes, and backups of format 5. Its generator failed once in `in-doubt` on a very busy machine, when a write of ballast found no majority, and the set is from its second run.
+
 ## Choices
 
 - **Real sizes.** A checkpoint needs 32 MB of log, and the directory's needs over 128 MB, and no setting changes that. Zeros fill it. A zip of one server took 554 KB, as deflate cannot look back over the 128-byte cells far enough. Gzip over the zip gave 149 KB, and needs no library.
