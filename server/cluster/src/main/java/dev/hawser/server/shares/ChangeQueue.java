@@ -79,7 +79,7 @@ public final class ChangeQueue {
                     observer.beforeChange(
                             shares[i], times[i], change, share.editor().lend(workpiece));
                 }
-                share.applyToSought(change, times[i], workpiece);
+                share.applyToSought(change, hashes[i], times[i], workpiece);
             }
             change.release();
         }

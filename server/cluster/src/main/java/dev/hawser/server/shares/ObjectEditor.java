@@ -10,6 +10,7 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
 import dev.hawser.kernel.objects.Workspace;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class ObjectEditor implements Workspace {
     /** Bringing so many pages' times into the tree takes a few milliseconds. */
     private static final int MAX_LAGGING = 8192;
 
+    /** All shares use these for their pages' numbers, so the collector has no object to visit for each page. */
+    private static final Integer[] BOXED = IntStream.range(0, 1 << 12).boxed().toArray(Integer[]::new);
+
     private final TreeEditor<Integer> tree;
     private final PagesByNumber pages;
 
@@ -37,6 +41,9 @@ public final class ObjectEditor implements Workspace {
 
     /** A fork serves for a few writes, so it has no use for an index, or for the times in its tree. */
     private final boolean isFork;
+
+    /** A page may grow beyond its usual size to hold so many records. */
+    private final int recordsPerPage;
 
     private final PageIndex byHash = new PageIndex();
     private final Numbers freeNumbers = new Numbers();
@@ -59,8 +66,8 @@ public final class ObjectEditor implements Workspace {
     /** The number of the page at whose end the last new key went, or 0. Keys that come in order fill their pages with little copying. */
     private int appendedTo;
 
-    ObjectEditor() {
-        this(new TreeEditor<>(), new PagesByNumber(), new TreeEditor<>(), 0, 0, false);
+    ObjectEditor(int recordsPerPage) {
+        this(new TreeEditor<>(), new PagesByNumber(), new TreeEditor<>(), 0, 0, recordsPerPage, false);
     }
 
     private ObjectEditor(
@@ -69,12 +76,14 @@ public final class ObjectEditor implements Workspace {
             TreeEditor<byte[]> apart,
             int size,
             long frozenStamp,
+            int recordsPerPage,
             boolean isFork) {
         this.tree = tree;
         this.pages = pages;
         this.apart = apart;
         this.size = size;
         this.frozenStamp = frozenStamp;
+        this.recordsPerPage = recordsPerPage;
         this.isFork = isFork;
         stamp = frozenStamp + 1;
     }
@@ -89,11 +98,25 @@ public final class ObjectEditor implements Workspace {
         return new ObjectTable(tree.freeze(), pages.copy(), apart.freeze(), size);
     }
 
+    /** A frozen table that will be given back, with the last freeze before it and its own. */
+    record Loan(ObjectTable table, long stampBefore, long stamp) {}
+
+    Loan lendPages() {
+        long before = frozenStamp;
+        ObjectTable table = freeze();
+        return new Loan(table, before, frozenStamp);
+    }
+
+    /** Hears that nobody reads the table any more. Its pages can then be changed in place again, unless they have been frozen since. */
+    void takeBack(Loan loan) {
+        frozenStamp = frozenStamp == loan.stamp ? loan.stampBefore : frozenStamp;
+    }
+
     /** Returns a copy in which writes can be tried out, in constant time. */
     public ObjectEditor fork() {
         frozenStamp = stamp++;
         return new ObjectEditor(
-                tree.freeze().edit(), pages.copy(), apart.freeze().edit(), size, frozenStamp, true);
+                tree.freeze().edit(), pages.copy(), apart.freeze().edit(), size, frozenStamp, recordsPerPage, true);
     }
 
     @Override
@@ -186,6 +209,15 @@ public final class ObjectEditor implements Workspace {
         return ObjectTable.objectAt(page, index, apart);
     }
 
+    /** Copies the sought record, which must be present, unless its object is kept apart. */
+    boolean tryCopyTo(KeptRecords kept) {
+        if (Page.isApart(page, index)) {
+            return false;
+        }
+        ObjectTable.writeRecord(page, index, apart, kept.roomFor(Page.room(page, index)));
+        return true;
+    }
+
     /** Starts the workpiece on the sought object, without copying that. */
     Workpiece lend(Workpiece workpiece) {
         if (!isPresent) {
@@ -238,7 +270,7 @@ public final class ObjectEditor implements Workspace {
         int length = Page.recordBytes(keyBytes, to - from);
         int room = isPresent ? Page.room(page, index) : 0;
         releaseIfApart();
-        if (length <= room && room <= length + length / 8 + Long.BYTES) {
+        if (Page.suits(length, room)) {
             own();
         } else if (isPresent) {
             makeRoom(Page.key(page, index), length);
@@ -277,7 +309,7 @@ public final class ObjectEditor implements Workspace {
             if (Page.gapBytes(page) > page.length / 8) {
                 install(part(Page.bound(page), 0, Page.count(page)), page);
             }
-            int bytes = Math.max(needed, Math.min(Page.fullBytes(keyEnd - keyStart), needed + moreBytes));
+            int bytes = Math.max(needed, Math.min(Page.fullBytes(keyEnd - keyStart, recordsPerPage * needed), needed + moreBytes));
             Key bound = Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
             page = install(Page.create(bound, bytes - bytes % needed), Page.NONE);
         }
@@ -303,14 +335,15 @@ public final class ObjectEditor implements Workspace {
         boolean isLast = !isPresent && index == count;
         boolean isInOrder = isLast && count > 0 && appendedTo == Page.number(page);
         int needed = Page.bytesFor(length);
-        if (needed <= Page.gapBytes(page) && !(isPresent && length < Page.room(page, index))) {
+        if (Page.hasRoomFor(page, length) && !(isPresent && length < Page.room(page, index))) {
             own();
             if (isPresent) {
                 Page.remove(page, index);
             }
         } else {
             int others = bytesOfOthers();
-            int spare = Page.fullBytes(page) - others - needed;
+            int meanBytes = (others + needed) / (isPresent ? count : count + 1);
+            int spare = Page.fullBytes(Page.boundBytes(page), recordsPerPage * meanBytes) - others - needed;
             if (spare < 0 && others > 0) {
                 split(isInOrder || count == 1 ? index : count / 2, key);
                 search(key);
@@ -376,7 +409,7 @@ public final class ObjectEditor implements Workspace {
         while (lagging.count > 0) {
             byte[] late = pages.get(lagging.pop());
             if (Page.number(late) != 0) {
-                tree.put(Page.bound(late), Page.newest(late), Page.number(late));
+                tree.put(Page.bound(late), Page.newest(late), boxed(Page.number(late)));
             }
         }
         caughtUpStamp = stamp++;
@@ -424,7 +457,7 @@ public final class ObjectEditor implements Workspace {
         int number = Page.number(replaced);
         if (number == 0) {
             number = freeNumbers.count > 0 ? freeNumbers.pop() : pages.nextNumber();
-            tree.put(Page.bound(fresh), number);
+            tree.put(Page.bound(fresh), boxed(number));
         }
         pages.set(number, fresh);
         mark(fresh, number, Page.stamp(replaced));
@@ -439,6 +472,10 @@ public final class ObjectEditor implements Workspace {
             lagging.push(number);
         }
         Page.mark(written, number, stamp);
+    }
+
+    private static Integer boxed(int number) {
+        return number < BOXED.length ? BOXED[number] : Integer.valueOf(number);
     }
 
     private void drop() {

@@ -80,6 +80,20 @@ public final class ObjectTable {
                 : Arrays.copyOfRange(page, Page.objectStart(page, index), Page.objectEnd(page, index));
     }
 
+    /** Writes an object as a chunk has it. */
+    static void writeRecord(byte[] page, int index, OrderedMap<byte[]> apart, ByteWriter out) {
+        Page.writeKey(page, index, out);
+        writeValue(page, index, apart, out.writeVarint(Page.time(page, index)).writeBoolean(true));
+    }
+
+    private static void writeValue(byte[] page, int index, OrderedMap<byte[]> apart, ByteWriter out) {
+        if (Page.isApart(page, index)) {
+            out.writeBytes(objectAt(page, index, apart));
+        } else {
+            out.writeBytes(page, Page.objectStart(page, index), Page.objectEnd(page, index));
+        }
+    }
+
     /** Goes through a range in the order of the keys. It starts before the first object. */
     public final class Walk {
         private final Cursor<Integer> cursor;
@@ -89,6 +103,10 @@ public final class ObjectTable {
         private int index;
         private int end;
         private boolean hasBegun;
+
+        /** Java has no instruction to prefetch, and the compiler drops a load unless its result is kept. */
+        @SuppressWarnings("UnusedVariable")
+        private int loaded;
 
         private Walk(KeyRange range, long after) {
             this.range = range;
@@ -112,6 +130,8 @@ public final class ObjectTable {
 
         private void enter(byte[] next) {
             page = next;
+            // A walk that has left its first page will mostly read all of the next.
+            loaded += hasBegun && Page.newest(page) > after ? Page.load(page) : 0;
             index = (hasBegun ? 0 : Page.countBelow(page, range.from())) - 1;
             end = Page.newest(page) > after ? Page.countBelow(page, range.to()) : 0;
             hasBegun = true;
@@ -153,11 +173,15 @@ public final class ObjectTable {
 
         /** Writes the object after its length. */
         public void writeValue(ByteWriter out) {
-            if (Page.isApart(page, index)) {
-                out.writeBytes(value());
-            } else {
-                out.writeBytes(page, Page.objectStart(page, index), Page.objectEnd(page, index));
-            }
+            ObjectTable.writeValue(page, index, apart, out);
+        }
+
+        void writeRecord(ByteWriter out) {
+            ObjectTable.writeRecord(page, index, apart, out);
+        }
+
+        boolean isAbove(KeptRecords.Kept kept) {
+            return kept.compareKey(page, Page.keyStart(page, index), Page.objectStart(page, index)) < 0;
         }
     }
 }

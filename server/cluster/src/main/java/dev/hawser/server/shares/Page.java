@@ -3,6 +3,7 @@ package dev.hawser.server.shares;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
 import java.lang.invoke.MethodHandles;
@@ -16,7 +17,8 @@ import java.util.Arrays;
  *
  * <p>A page has a header, a slot for each object in the order of the keys, a gap, the objects' records in any order, and its
  * <em>bound</em>, which is the lowest key that belongs on it. A slot has eight bits of its key's hash, and the place and size of its
- * record's room. A record has the time of the last write, the lengths of the key and the object, and then those two.
+ * record's room. A record has the time of the last write, the lengths of the key and the object, and then those two. The room
+ * of a removed record is a <em>hole</em>, which has its size and the place of the next hole.
  */
 final class Page {
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -29,11 +31,18 @@ final class Page {
     private static final int COUNT = 20;
     private static final int GAP_END = 24;
     private static final int BOUND_START = 28;
-    private static final int SLOTS = 32;
+    private static final int FIRST_HOLE = 32;
+    private static final int SLOTS = 36;
 
     // The places in a record, which begins with its time.
     private static final int LENGTHS = 8;
     private static final int KEY = 12;
+
+    /** The place of a hole's size, after that of the next hole. */
+    private static final int HOLE_ROOM = 4;
+
+    /** A new record has room to grow by so much, as numbers often do. */
+    private static final int SPARE_BYTES = 3;
 
     /** A larger object is kept apart, or every look at it would be a long copy. Its record has only its key and time. */
     static final int MAX_OBJECT_BYTES = 2048;
@@ -48,6 +57,9 @@ final class Page {
 
     /** The first write after a freeze copies a whole page. Smaller ones cost more for their headers, and in the tree above them. */
     private static final int FULL_BYTES = 2560;
+
+    /** No page grows beyond this for the sake of having more records. */
+    private static final int MOST_FULL_BYTES = 12 << 10;
 
     /** Stands for the page of the keys below all bounds. It has no room, so nothing is ever written to it. */
     static final byte[] NONE = create(Key.EMPTY, 0);
@@ -91,13 +103,17 @@ final class Page {
         LONGS.set(page, STAMP, stamp);
     }
 
-    /** Returns how many bytes of slots and records it may have, if it has several. Long keys get more, as their bounds are long too. */
-    static int fullBytes(byte[] page) {
-        return fullBytes(page.length - intAt(page, BOUND_START));
+    /**
+     * Returns how many bytes of slots and records a page may have, if it has several. Long keys get more, as their bounds are long too.
+     *
+     * @param wantedBytes what it would take to have as many records as its owner likes
+     */
+    static int fullBytes(int boundBytes, int wantedBytes) {
+        return Math.max(FULL_BYTES + 8 * boundBytes, Math.min(MOST_FULL_BYTES, wantedBytes));
     }
 
-    static int fullBytes(int boundBytes) {
-        return FULL_BYTES + 8 * boundBytes;
+    static int boundBytes(byte[] page) {
+        return page.length - intAt(page, BOUND_START);
     }
 
     static int slotsEnd(byte[] page) {
@@ -110,21 +126,47 @@ final class Page {
 
     /** Returns how much of a gap a new record of this length takes. */
     static int bytesFor(int recordBytes) {
-        return Integer.BYTES + roomFor(recordBytes);
+        return Integer.BYTES + roomFor(recordBytes + SPARE_BYTES);
+    }
+
+    /** Tells whether a record of this length fits into the room, and wastes little of it. */
+    static boolean suits(int recordBytes, int room) {
+        return recordBytes <= room && room <= recordBytes + recordBytes / 8 + Long.BYTES;
+    }
+
+    /** Tells whether {@link #insert} has room for a record of this length. */
+    static boolean hasRoomFor(byte[] page, int recordBytes) {
+        return bytesFor(recordBytes) <= gapBytes(page)
+                || (Integer.BYTES <= gapBytes(page) && linkToHoleFor(page, recordBytes) != 0);
+    }
+
+    /** Returns about where the next record will go. */
+    static int nextStart(byte[] page) {
+        return intAt(page, FIRST_HOLE) != 0 ? intAt(page, FIRST_HOLE) : intAt(page, GAP_END) - 1;
+    }
+
+    /** Returns where the place of a hole that suits the record is noted, or 0. */
+    private static int linkToHoleFor(byte[] page, int recordBytes) {
+        for (int link = FIRST_HOLE; intAt(page, link) != 0; link = intAt(page, link)) {
+            if (suits(recordBytes, intAt(page, intAt(page, link) + HOLE_ROOM))) {
+                return link;
+            }
+        }
+        return 0;
     }
 
     /** Returns how much of a gap some of its records would take. */
     static int bytesOf(byte[] page, int from, int to) {
         int bytes = 0;
         for (int index = from; index < to; index++) {
-            bytes += bytesFor(room(page, index));
+            bytes += Integer.BYTES + room(page, index);
         }
         return bytes;
     }
 
-    /** Tells whether so many bytes would leave most of it unused. */
+    /** Tells whether so many bytes would leave over a quarter of it unused. */
     static boolean isTooLargeFor(byte[] page, int bytes) {
-        return 3 * bytes < 2 * (intAt(page, BOUND_START) - SLOTS);
+        return 4 * bytes < 3 * (intAt(page, BOUND_START) - SLOTS);
     }
 
     static int start(byte[] page, int index) {
@@ -180,6 +222,19 @@ final class Page {
         out.writeBytes(page, start + KEY, keyEnd(page, start));
     }
 
+    static int keyStart(byte[] page, int index) {
+        return start(page, index) + KEY;
+    }
+
+    /** Reads from every line of the page, which is quicker than waiting for its records one after another. */
+    static int load(byte[] page) {
+        int sum = 0;
+        for (int position = 0; position < page.length; position += SharePrefetcher.CACHE_LINE_BYTES) {
+            sum += page[position];
+        }
+        return sum;
+    }
+
     static int hash(byte[] page, int index) {
         int start = start(page, index);
         return KeyHash.of(page, start + KEY, keyEnd(page, start));
@@ -206,25 +261,45 @@ final class Page {
         return KEY + keyBytes + (objectBytes > MAX_OBJECT_BYTES ? 0 : objectBytes);
     }
 
-    /** Adds a slot, with room from the gap. */
+    /** Adds a slot, with room from a hole or from the gap. */
     static void insert(byte[] page, int index, int hash, int recordBytes) {
-        int room = roomFor(recordBytes);
+        int link = linkToHoleFor(page, recordBytes);
+        if (link == 0) {
+            int room = roomFor(recordBytes + SPARE_BYTES);
+            addSlot(page, index, hash, takeFromGap(page, room), room);
+        } else {
+            int hole = intAt(page, link);
+            INTS.set(page, link, intAt(page, hole));
+            addSlot(page, index, hash, hole, intAt(page, hole + HOLE_ROOM));
+        }
+    }
+
+    private static int takeFromGap(byte[] page, int room) {
         int start = intAt(page, GAP_END) - room;
+        INTS.set(page, GAP_END, start);
+        return start;
+    }
+
+    private static void addSlot(byte[] page, int index, int hash, int start, int room) {
         int count = count(page);
         invariant(
-                start >= slotAt(count + 1) && start <= MAX_UNITS * UNIT_BYTES,
+                intAt(page, GAP_END) >= slotAt(count + 1) && start <= MAX_UNITS * UNIT_BYTES,
                 "record %s would start at %s",
                 index,
                 start);
-        System.arraycopy(page, slotAt(index), page, slotAt(index + 1), Integer.BYTES * (count - index));
-        int slot = (hash >>> 24 << 24) | ((start / UNIT_BYTES) << 12) | Math.min(room / UNIT_BYTES, MAX_UNITS);
-        INTS.set(page, slotAt(index), slot);
-        INTS.set(page, GAP_END, start);
+        if (index < count) {
+            System.arraycopy(page, slotAt(index), page, slotAt(index + 1), Integer.BYTES * (count - index));
+        }
+        INTS.set(page, slotAt(index), (hash >>> 24 << 24) | ((start / UNIT_BYTES) << 12) | (room / UNIT_BYTES));
         INTS.set(page, COUNT, count + 1);
     }
 
-    /** Takes a slot out. Its room is lost until the page is built anew. */
+    /** Takes a slot out, and leaves a hole. */
     static void remove(byte[] page, int index) {
+        int hole = start(page, index);
+        INTS.set(page, hole, intAt(page, FIRST_HOLE));
+        INTS.set(page, hole + HOLE_ROOM, room(page, index));
+        INTS.set(page, FIRST_HOLE, hole);
         int count = count(page) - 1;
         System.arraycopy(page, slotAt(index + 1), page, slotAt(index), Integer.BYTES * (count - index));
         INTS.set(page, COUNT, count);
@@ -258,7 +333,7 @@ final class Page {
         for (int index = from; index < to; index++) {
             int start = start(source, index);
             int room = room(source, index);
-            insert(page, count(page), intAt(source, slotAt(index)), room);
+            addSlot(page, count(page), intAt(source, slotAt(index)), takeFromGap(page, room), room);
             System.arraycopy(source, start, page, intAt(page, GAP_END), room);
             include(page, time(source, index));
         }
@@ -270,7 +345,7 @@ final class Page {
 
     static int compare(byte[] page, int index, byte[] key, int from, int to) {
         int start = start(page, index);
-        return Arrays.compareUnsigned(page, start + KEY, keyEnd(page, start), key, from, to);
+        return Bytes.compare(page, start + KEY, keyEnd(page, start), key, from, to);
     }
 
     private static int keyEnd(byte[] page, int start) {

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +22,6 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         return deletes.size() == 0 ? this : new ShareCopy(objects, Tree.empty(), lastWrite, lastWrite);
     }
 
-    /** Returns the number of its objects and deletes. */
-    public long keyCount() {
-        return (long) objects.size() + deletes.size();
-    }
-
     /** Encodes the copy bit by bit, into at least one chunk. A chunk exceeds the size by one object at most. */
     public Chunks chunks(int chunkBytes) {
         return chunksAfter(0, chunkBytes);
@@ -33,7 +29,7 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
 
     /** Encodes only the objects and deletes that are later than the time. */
     public Chunks chunksAfter(long time, int chunkBytes) {
-        return new Chunks(this, time, chunkBytes);
+        return new Chunks(this, time, Long.MAX_VALUE, List.of(), List.of(), chunkBytes);
     }
 
     /**
@@ -60,7 +56,7 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
             if (out.size() > headerBytes && out.size() >= chunkBytes) {
                 return new Stretch(out.toArray(), keyCount, key);
             } else if (isObject) {
-                writeObject(out, present);
+                present.writeRecord(out);
                 object = present.next() ? present.key() : null;
             } else {
                 writeDelete(out, key, deleted.time());
@@ -75,31 +71,47 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         return cursor.next() ? cursor.key() : null;
     }
 
-    private static void writeObject(ByteWriter out, ObjectTable.Walk object) {
-        object.writeKey(out);
-        object.writeValue(out.writeVarint(object.time()).writeBoolean(true));
-    }
-
     private static void writeDelete(ByteWriter out, Key key, long time) {
-        key.write(out);
-        out.writeVarint(time).writeBoolean(false);
+        writeDelete(out, key.bytes(), 0, key.length(), time);
     }
 
-    /** The chunks of one pass over a copy. */
+    static void writeDelete(ByteWriter out, byte[] key, int from, int to, long time) {
+        out.writeBytes(key, from, to).writeVarint(time).writeBoolean(false);
+    }
+
+    /** The chunks of one pass over a copy. They have the objects in the order of their keys, and then the deletes likewise. */
     public static final class Chunks implements Iterator<byte[]> {
         private final ShareCopy copy;
         private final int chunkBytes;
         private final long after;
+        private final long through;
         private final ObjectTable.Walk present;
         private final Cursor<Boolean> deleted;
+        private final List<KeptRecords.Kept> keptObjects;
+        private final List<KeptRecords.Kept> keptDeletes;
+        private int nextKeptObject;
+        private int nextKeptDelete;
+        private boolean hasObject;
+        private @Nullable Key delete;
         private boolean finished;
 
-        private Chunks(ShareCopy copy, long after, int chunkBytes) {
+        /** Leaves out what the copy has outside the two times, and adds the sorted records that a {@link ShareImage} has kept. */
+        Chunks(
+                ShareCopy copy,
+                long after,
+                long through,
+                List<KeptRecords.Kept> keptObjects,
+                List<KeptRecords.Kept> keptDeletes,
+                int chunkBytes) {
             this.copy = copy;
             this.chunkBytes = chunkBytes;
             this.after = after;
+            this.through = through;
+            this.keptObjects = keptObjects;
+            this.keptDeletes = keptDeletes;
             present = copy.objects.scanAfter(after);
             deleted = copy.deletes.scan(KeyRange.ALL);
+            delete = nextKey(deleted);
         }
 
         @Override
@@ -128,12 +140,32 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         }
 
         private void writeOne(ByteWriter out) {
-            if (present.next()) {
-                writeObject(out, present);
-            } else if (!deleted.next()) {
+            while (!hasObject && present.next()) {
+                hasObject = present.time() <= through;
+            }
+            if (nextKeptObject < keptObjects.size()
+                    && (!hasObject || present.isAbove(keptObjects.get(nextKeptObject)))) {
+                keptObjects.get(nextKeptObject++).write(out);
+            } else if (hasObject) {
+                present.writeRecord(out);
+                hasObject = false;
+            } else {
+                writeOneDelete(out);
+            }
+        }
+
+        private void writeOneDelete(ByteWriter out) {
+            if (nextKeptDelete < keptDeletes.size()
+                    && (delete == null
+                            || keptDeletes.get(nextKeptDelete).compareKey(delete.bytes(), 0, delete.length()) < 0)) {
+                keptDeletes.get(nextKeptDelete++).write(out);
+            } else if (delete == null) {
                 finished = true;
-            } else if (deleted.time() > after) {
-                writeDelete(out, deleted.key(), deleted.time());
+            } else {
+                if (deleted.time() > after) {
+                    writeDelete(out, delete, deleted.time());
+                }
+                delete = nextKey(deleted);
             }
         }
     }

@@ -3,10 +3,10 @@ package dev.hawser.server.shares;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.keys.Span;
-import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
@@ -20,30 +20,50 @@ import org.jspecify.annotations.Nullable;
  * write is enough to validate a read, and to work out the net change since any view.
  *
  * <p>One thread at a time uses it, with one exception. While that applies a {@link ChangeQueue} or forgets deletes, another may look up
- * single keys, and read the numbers that sum it up.
+ * single keys, and read the numbers that sum it up. Any thread may read a {@link ShareImage} at any time, so whatever changes it holds its lock.
  */
 public final class ShareObjects implements ShareView {
     /** Its time, slot and entry in the index, and its part of its page's gap and of the tree. */
-    private static final int HELD_BYTES_PER_ENTRY = 80;
+    static final int HELD_BYTES_PER_ENTRY = 80;
 
     /** A collector gives a large array whole regions of the heap, and may waste as much again. */
     private static final int LARGE_OBJECT_BYTES = 128 << 10;
 
     /** The first write after a freeze copies the nodes of the tree that lead to its key. */
-    private static final int COPIED_BYTES_PER_WRITE = 256;
+    static final int COPIED_BYTES_PER_WRITE = 256;
 
-    private final ObjectEditor objects = new ObjectEditor();
+    /** More records to a page mean fewer arrays for the collector, and fewer new ones as keys come and go. But a look-up passes more slots. */
+    private static final int RECORDS_PER_LARGE_PAGE = 32;
 
-    /** Only its keys and their times matter. */
-    private final TreeEditor<Boolean> deletes = new TreeEditor<>();
+    private final ObjectEditor objects;
+    private final Deletes deletes = new Deletes();
+
+    /** The image that has yet to be settled. */
+    private @Nullable ShareImage image;
+
+    /** No record or delete has had a later time. */
+    private long latestTime;
 
     private long lastWrite;
     private volatile long horizon;
     private int largestBytes;
-    private long heldBytes;
-    private long deleteBytes;
+    private long objectBytes;
     private long releasedBytes;
     private SeenOffsets offsets = SeenOffsets.NONE;
+
+    /** Makes a share that may be frozen often. Its pages are small, as the first write after a freeze copies one. */
+    public ShareObjects() {
+        this(1);
+    }
+
+    private ShareObjects(int recordsPerPage) {
+        objects = new ObjectEditor(recordsPerPage);
+    }
+
+    /** Makes a share that is seldom frozen. */
+    public static ShareObjects withLargePages() {
+        return new ShareObjects(RECORDS_PER_LARGE_PAGE);
+    }
 
     /** Returns about how much of the heap an object of this length takes in a share. An absent one has the length -1. */
     public static long heldBytes(int keyBytes, int objectBytes) {
@@ -53,24 +73,19 @@ public final class ShareObjects implements ShareView {
         return HELD_BYTES_PER_ENTRY + keyBytes + (objectBytes > LARGE_OBJECT_BYTES ? 2L : 1L) * objectBytes;
     }
 
-    /** Returns about how much of the heap a delete takes for as long as it is remembered. */
-    private static long heldBytesOfDelete(Key key) {
-        return HELD_BYTES_PER_ENTRY + (long) key.length();
-    }
-
     /** Returns about how much of the heap it has let go of so far. A frozen copy keeps alive what it had of that. */
     public long releasedBytes() {
-        return releasedBytes + objects.releasedBytes();
+        return releasedBytes + objects.releasedBytes() + deletes.releasedBytes();
     }
 
     /** Returns about how much of the heap its objects and remembered deletes take. */
     public long heldBytes() {
-        return heldBytes;
+        return objectBytes + deletes.heldBytes();
     }
 
     /** Returns the part of {@link #heldBytes()} that the remembered deletes take. */
     public long deleteBytes() {
-        return deleteBytes;
+        return deletes.heldBytes();
     }
 
     @Override
@@ -89,7 +104,7 @@ public final class ShareObjects implements ShareView {
     }
 
     @Override
-    public ObjectEditor copyOfObjects() {
+    public synchronized ObjectEditor copyOfObjects() {
         return objects.fork();
     }
 
@@ -121,50 +136,54 @@ public final class ShareObjects implements ShareView {
         return objects;
     }
 
-    /** Notes the look-up that it takes to remember the key's delete, or to forget it. */
-    void prefetchDelete(Key key, Prefetcher prefetcher) {
-        prefetcher.add(deletes, key);
+    Deletes deletes() {
+        return deletes;
     }
 
     @Override
-    public boolean apply(Change change, long time) {
-        lastWrite = Math.max(lastWrite, time);
+    public synchronized boolean apply(Change change, long time) {
         Key key = change.key();
         int before = objects.sizeOf(key);
+        beginWrite(time);
         int after = objects.apply(change, time);
-        count(key.length(), before, after);
-        noteExistence(key, before, after, time);
+        endWrite(key.bytes(), 0, key.length(), key.hashCode(), before, after, time);
         return before >= 0 || after >= 0;
     }
 
-    /** Makes an encoded change, to whose key the editor has just gone, with the help of a workpiece. */
-    void applyToSought(ChangeCursor change, long time, Workpiece object) {
-        lastWrite = Math.max(lastWrite, time);
+    /** Makes an encoded change, to whose key the editor has just gone, with the help of a workpiece. The caller holds the lock. */
+    void applyToSought(ChangeCursor change, int hash, long time, Workpiece object) {
         int before = objects.objectBytes();
+        beginWrite(time);
         int after = objects.apply(change, time, object);
-        count(change.keyEnd() - change.keyStart(), before, after);
-        if (before < 0 || after < 0) {
-            noteExistence(change.key(), before, after, time);
+        endWrite(change.array(), change.keyStart(), change.keyEnd(), hash, before, after, time);
+    }
+
+    private void beginWrite(long time) {
+        lastWrite = Math.max(lastWrite, time);
+        latestTime = Math.max(latestTime, time);
+        if (image != null && !image.tryKeep(objects, time)) {
+            settleImage();
         }
     }
 
-    private void noteExistence(Key key, int bytesBefore, int bytesAfter, long time) {
+    private void endWrite(byte[] key, int from, int to, int hash, int bytesBefore, int bytesAfter, long time) {
+        count(to - from, bytesBefore, bytesAfter);
         if (bytesBefore < 0 && bytesAfter >= 0) {
-            offsets = offsets.with(key.bytes(), 0, key.length());
-            forgetDelete(key);
+            offsets = offsets.with(key, from, to);
+            deletes.remove(key, from, to, hash);
         } else if (bytesBefore >= 0 && bytesAfter < 0) {
-            rememberDelete(key, time);
+            deletes.add(key, from, to, hash, time);
         }
     }
 
     @Override
-    public @Nullable Key writtenAfter(Span span, long time) {
+    public synchronized @Nullable Key writtenAfter(Span span, long time) {
         if (lastWrite <= time) {
             return null;
         }
         if (span instanceof KeyRange range) {
             // Deletes come first. A page keeps the time of an object that it has lost, and would be searched in vain.
-            Key deleted = deletes.firstAfter(range, time);
+            Key deleted = deletes.sorted().firstAfter(range, time);
             return deleted != null ? deleted : objects.firstAfter(range, time);
         }
         return lastWriteOf(span.from()) > time ? span.from() : null;
@@ -175,19 +194,67 @@ public final class ShareObjects implements ShareView {
     }
 
     public synchronized void forgetDeletesThrough(long time) {
-        for (Key key : deletes.keysThrough(time)) {
-            horizon = Math.max(horizon, deletes.timeOf(key));
-            forgetDelete(key);
+        horizon = Math.max(horizon, deletes.removeThrough(time));
+    }
+
+    /** Returns the present state. It copies no object. */
+    public synchronized ShareCopy freeze() {
+        return new ShareCopy(objects.freeze(), deletes.sorted().freeze(), lastWrite, horizon);
+    }
+
+    /** Returns the number of its objects, and of its deletes if those count. */
+    public long keyCount(boolean withDeletes) {
+        return (long) objects().size() + (withDeletes ? deletes.size() : 0);
+    }
+
+    /** Returns what {@link ShareCopy#stretchFrom} would for a copy of now, with or without its deletes. It freezes nothing. */
+    public synchronized ShareCopy.Stretch stretchFrom(Key from, int chunkBytes, boolean withDeletes) {
+        if (!withDeletes || deletes.size() == 0) {
+            return new ShareCopy(objects(), Tree.empty(), lastWrite, deletes.size() == 0 ? horizon : lastWrite)
+                    .stretchFrom(from, chunkBytes);
+        }
+        // A record takes more than its object and one byte, so the stretch ends no later than this.
+        ObjectTable.Walk walk = objects().scan(new KeyRange(from, KeyRange.ALL.to()));
+        long bytes = 0;
+        while (bytes < chunkBytes && walk.next()) {
+            bytes += 1 + walk.valueBytes();
+        }
+        Tree<Boolean> within = deletes.sortedWithin(new KeyRange(from, walk.next() ? walk.key() : KeyRange.ALL.to()));
+        return new ShareCopy(objects(), within, lastWrite, horizon).stretchFrom(from, chunkBytes);
+    }
+
+    /** Returns the present state for a checkpoint, in constant time unless the last image is still unread. */
+    public synchronized ShareImage beginImage() {
+        settleImage();
+        var begun = new ShareImage(this, latestTime, deletes.tree().freeze());
+        deletes.watchQueueWith(begun::keepDelete);
+        image = begun;
+        return begun;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void settle(ShareImage begun) {
+        if (image == begun) {
+            settleImage();
         }
     }
 
-    /** Returns the present state, in constant time. */
-    public ShareCopy freeze() {
-        return new ShareCopy(objects.freeze(), deletes.freeze(), lastWrite, horizon);
+    synchronized void takeBack(ObjectEditor.Loan pages) {
+        objects.takeBack(pages);
+    }
+
+    private void settleImage() {
+        if (image != null) {
+            deletes.watchQueueWith(null);
+            deletes.forEachQueued(image::keepDelete);
+            image.settleOn(objects.lendPages());
+            image = null;
+        }
     }
 
     /** Takes a chunk of a {@link ShareCopy}, whose objects and deletes replace what is here under their keys. */
-    public void load(ByteReader chunk) {
+    public synchronized void load(ByteReader chunk) {
+        settleImage();
         lastWrite = chunk.readVarint();
         horizon = chunk.readVarint();
         objects.seekEnd();
@@ -199,6 +266,7 @@ public final class ShareObjects implements ShareView {
             int keyEnd = chunk.position();
             offsets = offsets.with(array, keyStart, keyEnd);
             long time = chunk.readVarint();
+            latestTime = Math.max(latestTime, time);
             int start = chunk.readBoolean() ? chunk.skipBytes() : -1;
             int end = chunk.position();
             if (start < 0 || end - start > Page.MAX_OBJECT_BYTES || !objects.isBeyondEnd(array, keyStart, keyEnd)) {
@@ -213,39 +281,25 @@ public final class ShareObjects implements ShareView {
             // A record takes a little more room in a page than in a chunk.
             objects.append(array, keyStart, keyEnd, time, start, end, chunk.remaining() / 4 * 5);
             if (deletes.size() > 0) {
-                forgetDelete(Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)));
+                deletes.remove(array, keyStart, keyEnd, KeyHash.of(array, keyStart, keyEnd));
             }
         }
     }
 
     private void replace(Key key, long time, @Nullable Slice object) {
         count(key.length(), objects.sizeOf(key), object == null ? -1 : object.length());
-        forgetDelete(key);
+        deletes.remove(key.bytes(), 0, key.length(), key.hashCode());
         if (object != null) {
             objects.put(time, object.array(), object.offset(), object.offset() + object.length());
         } else {
             objects.remove();
-            rememberDelete(key, time);
+            deletes.add(key.bytes(), 0, key.length(), key.hashCode(), time);
         }
     }
 
     private void count(int keyBytes, int bytesBefore, int bytesAfter) {
-        heldBytes += heldBytes(keyBytes, bytesAfter) - heldBytes(keyBytes, bytesBefore);
+        objectBytes += heldBytes(keyBytes, bytesAfter) - heldBytes(keyBytes, bytesBefore);
         largestBytes = Math.max(largestBytes, bytesAfter);
         releasedBytes += COPIED_BYTES_PER_WRITE;
-    }
-
-    private void rememberDelete(Key key, long time) {
-        heldBytes += heldBytesOfDelete(key);
-        deleteBytes += heldBytesOfDelete(key);
-        deletes.put(key, time, true);
-    }
-
-    private void forgetDelete(Key key) {
-        if (deletes.remove(key) != null) {
-            heldBytes -= heldBytesOfDelete(key);
-            releasedBytes += heldBytesOfDelete(key) + COPIED_BYTES_PER_WRITE;
-            deleteBytes -= heldBytesOfDelete(key);
-        }
     }
 }

@@ -17,7 +17,7 @@ public final class SharePrefetcher {
     /** Enough to keep the memory busy, and few enough that all which they bring stays in the nearer caches. */
     static final int MAX_KEYS = 128;
 
-    private static final int CACHE_LINE_BYTES = 64;
+    static final int CACHE_LINE_BYTES = 64;
     private static final int AMONG_FIRST_SLOTS = 48;
 
     private final IntFunction<ShareObjects> shareById;
@@ -64,12 +64,16 @@ public final class SharePrefetcher {
     /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
     void run(ChangeCursor[] changes) {
         loadIndexed();
+        int sum = 0;
         for (int i = 0; i < count; i++) {
             if (starts[i] == 0 || changes[i].isDelete()) {
+                Deletes deletes = shares[i].deletes();
                 keys[i] = changes[i].key();
-                shares[i].prefetchDelete(keys[i], trees);
+                sum += deletes.load(hashes[i]);
+                trees.add(deletes.tree(), keys[i]);
             }
         }
+        loaded += sum;
         loadAbsent();
     }
 
@@ -86,7 +90,7 @@ public final class SharePrefetcher {
         for (int i = 0; i < absent; i++) {
             pages[i] = shares[i].editor().table().pageFor(keys[i]);
         }
-        loadWhole(absent);
+        loadPlaces(absent);
         clear();
     }
 
@@ -107,9 +111,7 @@ public final class SharePrefetcher {
         // Unlike the next loop, this one need not wait for the count of slots.
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
-            if (page.length > AMONG_FIRST_SLOTS + CACHE_LINE_BYTES) {
-                sum += page[AMONG_FIRST_SLOTS] + page[AMONG_FIRST_SLOTS + CACHE_LINE_BYTES];
-            }
+            sum += loadFirstSlots(page);
         }
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
@@ -128,19 +130,45 @@ public final class SharePrefetcher {
         loaded += sum;
     }
 
-    /** A new key is compared with several others, and its page is then often copied. */
-    private void loadWhole(int pageCount) {
+    /** Searches the pages for the places of new keys, all of them a step at a time. */
+    private void loadPlaces(int pageCount) {
         int sum = 0;
         for (int i = 0; i < pageCount; i++) {
-            sum += ((byte[]) pages[i]).length;
+            sum += loadFirstSlots((byte[]) pages[i]);
         }
         for (int i = 0; i < pageCount; i++) {
             byte[] page = (byte[]) pages[i];
-            for (int position = 0; position < page.length; position += CACHE_LINE_BYTES) {
-                sum += page[position];
+            starts[i] = 0;
+            // As in Page.countBelow, the last key comes first.
+            lengths[i] = Math.max(0, Page.count(page) - 1);
+            if (Page.count(page) > 0) {
+                sum += page[Page.nextStart(page)] + page[Page.keyStart(page, lengths[i]) - 1];
+            }
+        }
+        for (boolean isSearching = true; isSearching; ) {
+            for (int i = 0; i < pageCount; i++) {
+                byte[] page = (byte[]) pages[i];
+                sum += lengths[i] == 0 ? 0 : page[Page.keyStart(page, starts[i] + lengths[i] / 2) - 1];
+            }
+            isSearching = false;
+            for (int i = 0; i < pageCount; i++) {
+                int half = lengths[i] / 2;
+                boolean isAbove = lengths[i] > 0
+                        && Page.compare((byte[]) pages[i], starts[i] + half, keys[i].bytes(), 0, keys[i].length()) < 0;
+                starts[i] += isAbove ? half + 1 : 0;
+                lengths[i] = isAbove ? lengths[i] - half - 1 : half;
+                isSearching |= lengths[i] > 0;
             }
         }
         loaded += sum;
+    }
+
+    private static int loadFirstSlots(byte[] page) {
+        return page.length > AMONG_FIRST_SLOTS + 2 * CACHE_LINE_BYTES
+                ? page[AMONG_FIRST_SLOTS]
+                        + page[AMONG_FIRST_SLOTS + CACHE_LINE_BYTES]
+                        + page[AMONG_FIRST_SLOTS + 2 * CACHE_LINE_BYTES]
+                : 0;
     }
 
     private void clear() {

@@ -8,18 +8,21 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShareObjectsTest {
-    private final ShareObjects share = new ShareObjects();
+    private ShareObjects share = new ShareObjects();
     private final ChangeQueue queue = new ChangeQueue(id -> share);
 
     // What the share should hold, worked out with plain maps.
@@ -32,11 +35,12 @@ class ShareObjectsTest {
     private long time = 100;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18})
     void agreesWithPlainMapsWhileFrozenCopiesAndForksStayAsTheyWere(int seed) {
         random = new SplittableRandom(seed);
         prefix = "k".repeat(List.of(0, 130, 1000).get(seed % 3));
-        keyCount = List.of(12, 200, 3000).get((seed - 1) / 3);
+        keyCount = List.of(12, 200, 3000).get((seed - 1) / 3 % 3);
+        share = seed > 9 ? ShareObjects.withLargePages() : share;
         List<Runnable> laterChecks = new ArrayList<>();
         for (int round = 0; round < 150; round++) {
             int deletePercent = round / 25 % 3 == 2 ? 90 : 15;
@@ -53,6 +57,116 @@ class ShareObjectsTest {
         }
         freeze().run();
         laterChecks.forEach(Runnable::run);
+    }
+
+    /** The twin is frozen and asked for ranges, so it keeps its deletes in the tree, and copies its pages. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void imagesAndStretchesHaveTheBytesOfAFrozenCopy(int seed) {
+        random = new SplittableRandom(seed);
+        prefix = "k".repeat(List.of(0, 130, 1000).get(seed % 3));
+        keyCount = seed % 2 == 0 ? 40 : 3000;
+        share = ShareObjects.withLargePages();
+        var twin = new ShareObjects();
+        List<BooleanSupplier> readers = new ArrayList<>();
+        for (int round = 0; round < 300; round++) {
+            for (int left = random.nextInt(100); left > 0; left--) {
+                Change change = randomChange(round / 25 % 3 == 2 ? 80 : 30);
+                if (seed > 6 || !(change instanceof Change.Patch patch) || patch.fields().length < 500) {
+                    long at = seed > 9 && random.nextInt(200) == 0 ? time - random.nextInt(90) : ++time;
+                    twin.apply(change, at);
+                    share.apply(change, at);
+                }
+            }
+            ShareCopy copy = twin.freeze();
+            switch (random.nextInt(12)) {
+                case 0, 1 -> readers.add(readerOf(share.beginImage(), copy.chunks(3000)));
+                case 2, 3, 4 -> readers.removeIf(reader -> !reader.getAsBoolean());
+                case 5 -> {
+                    readers.forEach(ShareObjectsTest::readToEnd);
+                    readers.clear();
+                }
+                case 6 -> {
+                    long through = time - random.nextInt(seed % 4 < 2 ? 500 : 5000);
+                    twin.forgetDeletesThrough(through);
+                    share.forgetDeletesThrough(through);
+                }
+                case 7 -> {
+                    if (random.nextInt(5) == 0) {
+                        assertThat(share.writtenAfter(KeyRange.ALL, time - 20))
+                                .isEqualTo(twin.writtenAfter(KeyRange.ALL, time - 20));
+                    }
+                }
+                default -> {
+                    Key from = key(random.nextInt(keyCount));
+                    boolean withDeletes = random.nextInt(4) > 0;
+                    assertThat(share.stretchFrom(from, 3000, withDeletes))
+                            .usingRecursiveComparison()
+                            .ignoringFields("next.hash")
+                            .isEqualTo((withDeletes ? copy : copy.withoutDeletes()).stretchFrom(from, 3000));
+                }
+            }
+            Key key = key(random.nextInt(keyCount));
+            assertThat(share.lastWriteOf(key)).isEqualTo(twin.lastWriteOf(key));
+            assertThat(share.horizon()).isEqualTo(twin.horizon());
+            assertThat(share.heldBytes()).isEqualTo(twin.heldBytes());
+        }
+        readers.forEach(ShareObjectsTest::readToEnd);
+    }
+
+    @Test
+    void anImageHasNoPageCopiedBeforeOrAfterItIsRead() {
+        share = ShareObjects.withLargePages();
+        for (int number = 0; number < 1000; number++) {
+            share.apply(new Change.Put(key(number), Fields.of("a", new byte[100])), ++time);
+        }
+        long before = share.editor().releasedBytes();
+        ShareImage image = share.beginImage();
+        for (int pass = 0; pass < 2; pass++) {
+            for (int number = 0; number < 1000; number++) {
+                share.apply(new Change.Put(key(number), Fields.of("b", new byte[100])), ++time);
+            }
+            readToEnd(() -> image.writeNext(new ByteWriter(), 3000));
+        }
+        assertThat(share.editor().releasedBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void anImageMayBeReadWhileAnotherThreadWrites() {
+        share = ShareObjects.withLargePages();
+        var twin = new ShareObjects();
+        var reading = CompletableFuture.runAsync(() -> {});
+        for (int left = 200_000; left > 0; left--) {
+            Key key = key(random.nextInt(keyCount));
+            Change change = random.nextInt(4) == 0
+                    ? new Change.Delete(key)
+                    : new Change.Put(key, Fields.of("a", Values.ofLong(random.nextInt(100_000))));
+            twin.apply(change, ++time);
+            share.apply(change, time);
+            if (left % 1000 == 0) {
+                reading.join();
+                BooleanSupplier reader = readerOf(share.beginImage(), twin.freeze().chunks(3000));
+                reading = CompletableFuture.runAsync(() -> readToEnd(reader));
+            }
+        }
+        reading.join();
+    }
+
+    /** Returns what compares the next chunk of an image, and tells whether there was one. */
+    private static BooleanSupplier readerOf(ShareImage image, ShareCopy.Chunks expected) {
+        return () -> {
+            var out = new ByteWriter();
+            boolean hasMore = image.writeNext(out, 3000);
+            assertThat(hasMore).isEqualTo(expected.hasNext());
+            assertThat(out.toArray()).isEqualTo(hasMore ? expected.next() : new byte[0]);
+            return hasMore;
+        };
+    }
+
+    private static void readToEnd(BooleanSupplier reader) {
+        for (boolean hasMore = true; hasMore; ) {
+            hasMore = reader.getAsBoolean();
+        }
     }
 
     @Test

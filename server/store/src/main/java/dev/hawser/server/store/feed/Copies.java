@@ -285,12 +285,16 @@ public final class Copies {
         }
 
         private ToHub.CopyChunk cut(Key from) {
-            Version version = frozen != null ? frozen : present();
-            keysLeft = latest == null ? version.share.keyCount() : keysLeft;
-            if (frozen == null && keysLeft <= 0 && isNextToFreeze() && mayFreeze(version.heldBytes)) {
-                frozen = version;
+            ShareObjects share = state.share(ask.share());
+            keysLeft = latest == null ? share.keyCount(hasDeletes) : keysLeft;
+            if (frozen == null && keysLeft <= 0 && isNextToFreeze() && mayFreeze(share.heldBytes())) {
+                ShareCopy now = share.freeze();
+                frozen = new Version(hasDeletes ? now : now.withoutDeletes(), state.index(), share.heldBytes());
             }
-            ShareCopy.Stretch stretch = version.share.stretchFrom(from, chunkBytes());
+            long index = frozen != null ? frozen.index : state.index();
+            ShareCopy.Stretch stretch = frozen != null
+                    ? frozen.share.stretchFrom(from, chunkBytes())
+                    : share.stretchFrom(from, chunkBytes(), hasDeletes);
             keysLeft -= stretch.keyCount();
             nextKey = stretch.next();
             latestNumber++;
@@ -300,8 +304,8 @@ public final class Copies {
                     opening,
                     latestNumber,
                     isOver(),
-                    version.index,
-                    state.eras().at(version.index),
+                    index,
+                    state.eras().at(index),
                     from,
                     Slice.of(stretch.chunk()));
         }
@@ -315,12 +319,6 @@ public final class Copies {
                             && older.frozen == null
                             && older.keysLeft <= 0
                             && older.askedAtMicros >= sinceMicros);
-        }
-
-        private Version present() {
-            ShareObjects share = state.share(ask.share());
-            ShareCopy now = share.freeze();
-            return new Version(hasDeletes ? now : now.withoutDeletes(), state.index(), share.heldBytes());
         }
 
         @Override

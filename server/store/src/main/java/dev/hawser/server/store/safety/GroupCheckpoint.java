@@ -7,7 +7,7 @@ import dev.hawser.server.directory.Indexes;
 import dev.hawser.server.directory.ReadOnly;
 import dev.hawser.server.peers.Eras;
 import dev.hawser.server.shares.IdRanges;
-import dev.hawser.server.shares.ShareCopy;
+import dev.hawser.server.shares.ShareImage;
 import dev.hawser.server.shares.ShareObjects;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         boolean writeNext(ByteWriter out);
     }
 
-    private record Source(byte[] prefix, Supplier<Chunks> chunks) {}
+    private record Source(byte[] prefix, Chunks chunks) {}
 
     private final Deque<Source> sources = new ArrayDeque<>();
 
@@ -60,9 +59,9 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
 
     public GroupCheckpoint(GroupState state, int chunkBytes) {
         addAllButShares(state, chunkBytes);
-        state.shares().forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.freeze(), chunkBytes));
+        state.shares().forEach((id, share) -> add(prefix(Kind.SHARE).writeVarint(id), share.beginImage(), chunkBytes));
         state.moves.inTransit.forEach(
-                (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.freeze(), chunkBytes));
+                (id, share) -> add(prefix(Kind.SHARE_IN_TRANSIT).writeVarint(id), share.beginImage(), chunkBytes));
         List<byte[]> places = new ArrayList<>();
         state.moves.places.forEach((id, place) -> places.add(encode(out -> place.write(out.writeVarint(id)))));
         add(prefix(Kind.PLACE), places.iterator());
@@ -130,7 +129,7 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
                 return null;
             }
             prefix = next.prefix();
-            chunks = next.chunks().get();
+            chunks = next.chunks();
         }
         return Arrays.copyOf(room.array(), room.size());
     }
@@ -190,14 +189,14 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
             case SHARE_IN_TRANSIT ->
                 state.moves
                         .inTransit
-                        .computeIfAbsent(in.readInt(), id -> new ShareObjects())
+                        .computeIfAbsent(in.readInt(), id -> ShareObjects.withLargePages())
                         .load(in);
         }
         in.expectEnd();
     }
 
     private void add(ByteWriter start, Iterator<byte[]> frozen) {
-        sources.add(new Source(start.toArray(), () -> out -> {
+        sources.add(new Source(start.toArray(), out -> {
             if (!frozen.hasNext()) {
                 return false;
             }
@@ -206,8 +205,8 @@ public final class GroupCheckpoint implements StateMachine.Checkpoint {
         }));
     }
 
-    private void add(ByteWriter start, ShareCopy copy, int chunkBytes) {
-        sources.add(new Source(start.toArray(), () -> copy.chunks(chunkBytes)::writeNext));
+    private void add(ByteWriter start, ShareImage image, int chunkBytes) {
+        sources.add(new Source(start.toArray(), out -> image.writeNext(out, chunkBytes)));
     }
 
     private static ByteWriter prefix(Kind kind) {

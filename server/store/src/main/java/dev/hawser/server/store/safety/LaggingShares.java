@@ -94,7 +94,7 @@ final class LaggingShares {
 
     void createIfAbsent(int id) {
         if (byId.get(id) == null) {
-            current().put(id, new ShareObjects());
+            current().put(id, ShareObjects.withLargePages());
         }
     }
 

@@ -228,7 +228,7 @@ public final class Moves {
         if (piece.since() == 0 && piece.number() == 0) {
             place = new Place(Stage.ARRIVING, piece.move(), piece.cutAt().group(), 0, 0);
             place(share, place);
-            inTransit.put(share, new ShareObjects());
+            inTransit.put(share, ShareObjects.withLargePages());
         }
         invariant(
                 place.move == piece.move() && (piece.number() > 0 || piece.since() <= place.time),

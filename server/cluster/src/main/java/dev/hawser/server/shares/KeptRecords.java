@@ -1,0 +1,59 @@
+package dev.hawser.server.shares;
+
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Objects or deletes that a {@link ShareImage} has set aside, encoded as in a chunk. They lie in a few arrays, and are sorted only when they are read. */
+final class KeptRecords {
+    private static final int LEAST_BLOCK_BYTES = 128;
+    private static final int MOST_BLOCK_BYTES = 32 << 10;
+
+    /** The lengths, the time and the flag of a record take no more. */
+    private static final int MAX_FRAME_BYTES = 20;
+
+    private final List<ByteWriter> blocks = new ArrayList<>();
+    private ByteWriter last = new ByteWriter(0);
+
+    /** One of them, which starts with its key's length. */
+    record Kept(byte[] array, int start, int keyStart, int keyEnd, int end) {
+        int compareKey(byte[] key, int from, int to) {
+            return Bytes.compare(array, keyStart, keyEnd, key, from, to);
+        }
+
+        void write(ByteWriter out) {
+            out.writeRaw(array, start, end - start);
+        }
+    }
+
+    /** Returns where to write a record whose key and object have so many bytes together. */
+    ByteWriter roomFor(int bytes) {
+        int needed = bytes + MAX_FRAME_BYTES;
+        if (last.array().length - last.size() < needed) {
+            int usual = Math.max(LEAST_BLOCK_BYTES, Math.min(MOST_BLOCK_BYTES, 2 * last.array().length));
+            last = new ByteWriter(Math.max(usual, needed));
+            blocks.add(last);
+        }
+        return last;
+    }
+
+    List<Kept> sorted() {
+        List<Kept> all = new ArrayList<>();
+        for (ByteWriter block : blocks) {
+            for (ByteReader in = block.toSlice().reader(); in.hasMore(); ) {
+                int start = in.position();
+                int keyStart = in.skipBytes();
+                int keyEnd = in.position();
+                in.readVarint();
+                if (in.readBoolean()) {
+                    in.skipBytes();
+                }
+                all.add(new Kept(in.array(), start, keyStart, keyEnd, in.position()));
+            }
+        }
+        all.sort((one, other) -> one.compareKey(other.array, other.keyStart, other.keyEnd));
+        return all;
+    }
+}
