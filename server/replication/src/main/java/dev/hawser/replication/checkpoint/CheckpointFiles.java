@@ -19,10 +19,14 @@ public final class CheckpointFiles {
 
     private static final long RECHECK_MICROS = 2_000;
 
+    /** A checkpoint that nobody waits for is written at this part of the pace, so that it never takes much of a core or of the disk. */
+    private static final int LEISURE_DIVISOR = 4;
+
     private final CheckpointFolder folder;
     private final int group;
     private final Loop loop;
     private volatile boolean closed;
+    private volatile long dueBytes = Long.MAX_VALUE;
 
     /** Belongs to the background loop. */
     private long newestIndex;
@@ -61,12 +65,17 @@ public final class CheckpointFiles {
         inBackground(disk -> folder.withdrawLatest(this));
     }
 
+    /** Says how much of the checkpoint is in a hurry. The rest is written at leisure, unless another group waits for its turn. */
+    public void hurryThrough(long bytes) {
+        dueBytes = bytes;
+    }
+
     /** Writes a checkpoint at the folder's pace, in a turn that has come, and ends the turn. */
     public void write(CheckpointHeader header, StateMachine.Checkpoint state, Consumer<StoredCheckpoint> onDurable) {
         inBackground(disk -> {
             var blocks = new Blocks();
+            folder.reuseSpare(disk, writingName());
             try (Disk.File file = disk.open(writingName())) {
-                file.truncate(0);
                 blocks.write(file, header.encode());
             }
             writeSome(disk, blocks, header, state, onDurable);
@@ -88,10 +97,14 @@ public final class CheckpointFiles {
                 chunk = state.nextChunk();
                 blocks.write(file, chunk);
             } while (chunk != null && blocks.offset() - startOffset < SYNC_EVERY_BYTES);
+            if (chunk == null) {
+                file.truncate(blocks.offset());
+            }
             file.sync();
         }
         if (chunk != null) {
-            long dueMicros = startMicros + folder.microsToWrite(blocks.offset() - startOffset);
+            int slowness = blocks.offset() < dueBytes || folder.isTurnAwaited() ? 1 : LEISURE_DIVISOR;
+            long dueMicros = startMicros + slowness * folder.microsToWrite(blocks.offset() - startOffset);
             later(dueMicros - folder.nowMicros(), same -> writeSome(same, blocks, header, state, onDurable));
             return;
         }
@@ -162,7 +175,9 @@ public final class CheckpointFiles {
         folder.discarded.remove(CheckpointFolder.name(group, index));
         disk.rename(name, CheckpointFolder.name(group, index));
         disk.syncFolder();
-        disk.delete(CheckpointFolder.name(group, newestIndex));
+        if (newestIndex > 0) {
+            folder.retire(disk, CheckpointFolder.name(group, newestIndex), CheckpointFolder.name(group, index));
+        }
         newestIndex = index;
     }
 

@@ -2,6 +2,7 @@ package dev.hawser.replication.checkpoint;
 
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.replication.wal.GuardedDisk;
 import dev.hawser.replication.world.Disk;
 import java.io.IOException;
@@ -14,15 +15,22 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The checkpoints of all groups on one server. They are written one at a time, so that they never add up to a burst. */
 public final class CheckpointFolder {
     private static final Pattern NAME = Pattern.compile("group-(\\d{1,9})-(0\\d{18})\\.checkpoint");
     private static final Pattern UNFINISHED = Pattern.compile("group-\\d+\\.(writing|download)");
 
+    /** It has the name of an unfinished file, so that every release removes it at its start. No group has this number. */
+    private static final String SPARE = "group-1000000000.writing";
+
+    private static final long SPARE_MICROS = Micros.ofSeconds(120);
+
     private final GuardedDisk guarded;
     private final Loop background;
     private final long bytesPerSecond;
+    private final long leastSpareBytes;
 
     /**
      * The groups that want to write. The first has the turn. A group stands here twice at most: a checkpoint from its
@@ -33,9 +41,14 @@ public final class CheckpointFolder {
     /** The checkpoints that are about to be deleted, unless the group's next replica stores the same one first. Belongs to the background loop. */
     final Set<String> discarded = new HashSet<>();
 
+    /** Runs while there is a spare file. Belongs to the background loop. */
+    private @Nullable Timer spareExpiry;
+
     private record Turn(CheckpointFiles owner, Runnable begin) {}
 
-    public CheckpointFolder(GuardedDisk guarded, Loop background, long bytesPerSecond) {
+    /** Takes the pace of a checkpoint that is in a hurry, and the size from which a replaced one's file is used again. */
+    public CheckpointFolder(GuardedDisk guarded, Loop background, long bytesPerSecond, long leastSpareBytes) {
+        this.leastSpareBytes = leastSpareBytes;
         this.guarded = guarded;
         this.background = background;
         this.bytesPerSecond = bytesPerSecond;
@@ -75,9 +88,7 @@ public final class CheckpointFolder {
         long bytes = 0;
         for (String name : disk.list()) {
             if (NAME.matcher(name).matches()) {
-                try (Disk.File file = disk.open(name)) {
-                    bytes += file.size();
-                }
+                bytes += sizeOf(disk, name);
             }
         }
         return bytes;
@@ -98,6 +109,51 @@ public final class CheckpointFolder {
         } else {
             background.execute(() -> guarded.attempt(work));
         }
+    }
+
+    /**
+     * Gets rid of a checkpoint that a durable one has replaced. The next is likely to be about as large and to come soon, so the file is kept
+     * for that. Overwriting needs neither new blocks nor new memory for the system's cache, whose first touch is very slow in virtual machines.
+     */
+    void retire(Disk disk, String name, String successor) throws IOException {
+        long bytes = sizeOf(disk, name);
+        if (bytes < leastSpareBytes || 4 * bytes > 5 * sizeOf(disk, successor) || disk.freeBytes() < 4 * bytes) {
+            disk.delete(name);
+            return;
+        }
+        disk.rename(name, SPARE);
+        // Otherwise a crash could leave it under its old name, and half overwritten.
+        disk.syncFolder();
+        forgetSpare();
+        spareExpiry = background.schedule(SPARE_MICROS, () -> {
+            spareExpiry = null;
+            guarded.attempt(same -> same.delete(SPARE));
+        });
+    }
+
+    /** Gives the spare file this name, if there is one. */
+    void reuseSpare(Disk disk, String name) throws IOException {
+        if (spareExpiry != null) {
+            forgetSpare();
+            disk.rename(SPARE, name);
+        }
+    }
+
+    private void forgetSpare() {
+        if (spareExpiry != null) {
+            spareExpiry.cancel();
+            spareExpiry = null;
+        }
+    }
+
+    private static long sizeOf(Disk disk, String name) throws IOException {
+        try (Disk.File file = disk.open(name)) {
+            return file.size();
+        }
+    }
+
+    boolean isTurnAwaited() {
+        return turns.size() > 1;
     }
 
     long nowMicros() {

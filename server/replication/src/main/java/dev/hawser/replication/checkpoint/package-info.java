@@ -3,7 +3,7 @@
  *
  * <p>A replica writes a checkpoint when its log since the last has reached 32 MB or half that checkpoint's size,
  * whichever is more, or 100,000 entries, or when it keeps old segments alive. Deleted objects count as log here. A
- * server writes one at a time, at 128 MB/s. A replica then rests about eight times as long as the writing took, unless
+ * server writes one at a time, three times as fast as the log grows, between 32 and 128 MB/s. A replica then rests a second for each 16 MB, unless
  * its log outgrows both that checkpoint and 4% of the heap, or 512 MB. Only then is the log trimmed. A follower that is too far behind fetches
  * the leader's file, at a quarter of that pace or in 10 s, and acknowledges once it is durable and restored. If the
  * leader replaces the file meanwhile, the next is fetched at full speed. If that one is overtaken too, the leader

@@ -31,6 +31,9 @@ final class Checkpointer {
      */
     private static final int REST_FACTOR = 8;
 
+    /** A checkpoint is written at least so many times as fast as the log grows, as far as the pace allows. A restart replays that growth too. */
+    private static final int WRITING_FACTOR = 3;
+
     private final Context context;
     private final HeapLog log;
     private final LogPlayer player;
@@ -44,6 +47,7 @@ final class Checkpointer {
     private long appliedBytesAtNewest;
     private long droppedBytesAtNewest;
     private long appliedBytesWhenPutOff;
+    private long appliedBytesAtWriting;
 
     /** The part of the thresholds that applies this time. It varies, so that replicas do not all write at once. */
     private double fraction;
@@ -103,6 +107,12 @@ final class Checkpointer {
             if (machine.mayCheckpoint() || isOverdue || isUrgent()) {
                 write();
             }
+        }
+        if (state == State.WRITING) {
+            files.hurryThrough(
+                    isUrgent() || holdsUpLog()
+                            ? Long.MAX_VALUE
+                            : WRITING_FACTOR * (player.appliedBytes() - appliedBytesAtWriting));
         }
     }
 
@@ -230,6 +240,7 @@ final class Checkpointer {
         }
         state = State.WRITING;
         long appliedBytes = player.appliedBytes();
+        appliedBytesAtWriting = appliedBytes;
         long droppedBytes = machine.droppedBytes();
         files.write(
                 player.checkpointHeader(),

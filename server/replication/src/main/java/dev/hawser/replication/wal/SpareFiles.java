@@ -17,9 +17,11 @@ final class SpareFiles {
     static final String PREFIX = "spare-";
 
     /** A checkpoint of a busy group frees this many segments at once. Each one that is deleted would have to be filled again. */
-    private static final int MAX_SPARES = 48;
+    private static final int MAX_SPARES = 64;
 
     private static final int FILL_STEP_BYTES = 1 << 20;
+
+    private static final byte[] ZEROS = new byte[FILL_STEP_BYTES];
 
     private final GuardedDisk guarded;
     private final Loop background;
@@ -80,7 +82,7 @@ final class SpareFiles {
     private void fill(Disk disk, String name, int offset) throws IOException {
         int length = Math.min(FILL_STEP_BYTES, segmentBytes - offset);
         try (Disk.File file = disk.open(name)) {
-            file.write(offset, ByteBuffer.allocate(length));
+            file.write(offset, ByteBuffer.wrap(ZEROS, 0, length));
             file.sync();
         }
         if (offset + length < segmentBytes) {

@@ -124,7 +124,7 @@ public final class DecoderFuzzer {
             @Override
             public void install(long index) {}
         };
-        new CheckpointFolder(new GuardedDisk(disk, failure -> {}), loop, 1)
+        new CheckpointFolder(new GuardedDisk(disk, failure -> {}), loop, 1, 0)
                 .filesOf(0, 9, loop)
                 .restore(9, nowhere, restored::add, damage -> {});
         scheduler.runFor(Micros.ofSeconds(10));

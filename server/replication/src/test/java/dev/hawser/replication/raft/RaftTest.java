@@ -241,7 +241,7 @@ class RaftTest {
             var log = new GroupLog(wal, 0, HardState.NEW);
             log.setVote(1, 0);
             log.flush();
-            var files = new CheckpointFolder(guarded, loop, 1 << 30).filesOf(0, 0, loop);
+            var files = new CheckpointFolder(guarded, loop, 1 << 30, 0).filesOf(0, 0, loop);
             files.awaitTurn(() -> files.write(header, node.ledger().checkpoint(), stored -> {}));
             cluster.runMillis(10);
             loop.kill();
