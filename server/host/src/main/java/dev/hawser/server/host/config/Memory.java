@@ -12,7 +12,11 @@ import java.util.Optional;
 public record Memory(long mib, boolean given) {
     private static final String KEY = "memory";
     private static final long LEAST_MIB = 256;
-    private static final long MOST_DEFAULT_MIB = 8192;
+    private static final long MOST_QUARTER_MIB = 8192;
+    private static final long MOST_HALF_MIB = 12_288;
+
+    /** A half leaves at least this much to the rest of the process and to the system. */
+    private static final long LEFT_MIB = 2048;
 
     /** The JVM's own memory and the sockets' buffers lie outside the heap. */
     private static final int MOST_PERCENT_OF_MACHINE = 85;
@@ -22,11 +26,14 @@ public record Memory(long mib, boolean given) {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     }
 
-    static Memory from(Settings settings, long machineMib) {
+    /** Takes whether it is a store that other machines can reach, and so is likely to have its machine to itself. */
+    static Memory from(Settings settings, long machineMib, boolean isLoneStore) {
         Optional<Long> given = settings.mebibytes(KEY);
         if (given.isEmpty()) {
-            // A quarter, so that three servers on one machine fit too.
-            return new Memory(Math.max(LEAST_MIB, Math.min(MOST_DEFAULT_MIB, machineMib / 4)), false);
+            // With a quarter, a trial's three servers fit on one machine.
+            long quarterMib = Math.max(LEAST_MIB, Math.min(MOST_QUARTER_MIB, machineMib / 4));
+            long halfMib = Math.min(MOST_HALF_MIB, Math.min(machineMib / 2, machineMib - LEFT_MIB));
+            return new Memory(isLoneStore ? Math.max(quarterMib, halfMib) : quarterMib, false);
         }
         long mostMib = machineMib * MOST_PERCENT_OF_MACHINE / 100;
         if (given.get() < LEAST_MIB || given.get() > mostMib) {

@@ -3,6 +3,7 @@ package dev.hawser.server.host.config;
 import dev.hawser.net.channel.Addresses;
 import dev.hawser.server.directory.Member;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,7 +86,7 @@ public record ServerConfig(
                 settings.text("zone").orElse(""),
                 settings.addressesById("seeds"),
                 settings.addressesById("routes"),
-                Memory.from(settings, Memory.machineMib()),
+                Memory.from(settings, Memory.machineMib(), roles.contains("store") && !isLoopback(listen)),
                 settings.number("threads.store", 1, MAX_THREADS, storeThreads),
                 settings.number("threads.gateway", 1, MAX_THREADS, gatewayThreads),
                 maxConnections,
@@ -115,6 +116,11 @@ public record ServerConfig(
     /** Returns this server as the directory lists it. */
     public Member member() {
         return new Member(id, advertise, store, gateway, zone);
+    }
+
+    private static boolean isLoopback(String address) {
+        InetAddress bound = new InetSocketAddress(Addresses.parse(address).getHostString(), 0).getAddress();
+        return bound != null && bound.isLoopbackAddress();
     }
 
     private void checkExposure(Settings settings) {

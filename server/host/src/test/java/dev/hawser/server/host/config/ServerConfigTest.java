@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,9 +119,23 @@ class ServerConfigTest {
     }
 
     @Test
+    void aStoreThatOtherMachinesCanReachTakesHalfOfItsOwn() throws IOException {
+        var none = new Settings(null, Map.of());
+        assertThat(Stream.of(1024, 3072, 8192, 24_000, 65_536).map(mib -> Memory.from(none, mib, true).mib()))
+                .containsExactly(256L, 1024L, 4096L, 12_000L, 12_288L);
+
+        String reachable = MINIMAL + "listen = '0.0.0.0:7400'\nadvertise = 'port-1:7400'\nsecurity.allow-unsecured-network = true\n";
+        Memory half = Memory.from(none, Memory.machineMib(), true);
+        Memory quarter = Memory.from(none, Memory.machineMib(), false);
+        assertThat(load(reachable, Map.of()).memory()).isEqualTo(half);
+        assertThat(load(reachable + "roles = 'gateway'", Map.of()).memory()).isEqualTo(quarter);
+        assertThat(load(MINIMAL, Map.of()).memory()).isEqualTo(quarter);
+    }
+
+    @Test
     void memoryIsASizeThatTheMachineHas() throws IOException {
         assertThat(load(MINIMAL + "memory = '1g'", Map.of()).memory()).isEqualTo(new Memory(1024, true));
-        assertThat(Memory.from(new Settings(null, Map.of()), 16_384)).isEqualTo(new Memory(4096, false));
+        assertThat(Memory.from(new Settings(null, Map.of()), 16_384, false)).isEqualTo(new Memory(4096, false));
         assertThatThrownBy(() -> load(MINIMAL + "memory = 8", Map.of())).hasMessageContaining("a size such as");
         assertThatThrownBy(() -> load(MINIMAL + "memory = '999999g'", Map.of()))
                 .hasMessageContaining("this machine has");
