@@ -66,6 +66,10 @@ public final class ObjectEditor implements Workspace {
     /** The number of the page at whose end the last new key went, or 0. Keys that come in order fill their pages with little copying. */
     private int appendedTo;
 
+    /** Java has no instruction to prefetch, and the compiler drops a load unless its result is kept. */
+    @SuppressWarnings("UnusedVariable")
+    private int loaded;
+
     ObjectEditor(int recordsPerPage) {
         this(new TreeEditor<>(), new PagesByNumber(), new TreeEditor<>(), 0, 0, recordsPerPage, false);
     }
@@ -303,13 +307,15 @@ public final class ObjectEditor implements Workspace {
     void append(byte[] array, int keyStart, int keyEnd, long time, int from, int to, int moreBytes) {
         int length = Page.recordBytes(keyEnd - keyStart, to - from);
         int needed = Page.bytesFor(length);
-        if (needed <= Page.gapBytes(page)) {
+        if (needed + Page.bytesToLeaveIn(page) <= Page.gapBytes(page)) {
             own();
         } else {
-            if (Page.gapBytes(page) > page.length / 8) {
+            if (Page.gapBytes(page) > page.length / 8 + Page.bytesToLeaveIn(page)) {
                 install(part(Page.bound(page), 0, Page.count(page)), page);
             }
-            int bytes = Math.max(needed, Math.min(Page.fullBytes(keyEnd - keyStart, recordsPerPage * needed), needed + moreBytes));
+            // A page that starts full would be split by its first new key.
+            int fullBytes = Page.fullBytes(keyEnd - keyStart, recordsPerPage * needed / 8 * 7);
+            int bytes = Math.max(needed, Math.min(fullBytes, needed + moreBytes));
             Key bound = Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
             page = install(Page.create(bound, bytes - bytes % needed), Page.NONE);
         }
@@ -430,6 +436,7 @@ public final class ObjectEditor implements Workspace {
 
     /** Replaces the sought page by one of this size, without the sought key and without lost room. */
     private void rebuild(int bytes) {
+        loaded += Page.load(page);
         byte[] rebuilt = Page.create(Page.bound(page), bytes);
         Page.append(rebuilt, page, 0, index);
         Page.append(rebuilt, page, isPresent ? index + 1 : index, Page.count(page));
@@ -438,6 +445,7 @@ public final class ObjectEditor implements Workspace {
 
     /** Cuts the sought page in two. One may be empty, if the key is about to go there. */
     private void split(int cut, Key key) {
+        loaded += Page.load(page);
         int count = Page.count(page);
         install(part(Page.bound(page), 0, cut), page);
         byte[] upper = install(part(cut < count ? Page.key(page, cut) : key, cut, count), Page.NONE);

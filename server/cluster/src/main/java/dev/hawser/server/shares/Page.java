@@ -112,6 +112,11 @@ final class Page {
         return Math.max(FULL_BYTES + 8 * boundBytes, Math.min(MOST_FULL_BYTES, wantedBytes));
     }
 
+    /** Returns how much of the gap is left for new keys when a page is loaded. Only a large one has any, as it is dear to build again. */
+    static int bytesToLeaveIn(byte[] page) {
+        return page.length > 2 * fullBytes(boundBytes(page), 0) ? page.length / 16 : 0;
+    }
+
     static int boundBytes(byte[] page) {
         return page.length - intAt(page, BOUND_START);
     }

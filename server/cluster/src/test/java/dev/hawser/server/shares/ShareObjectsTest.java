@@ -145,7 +145,8 @@ class ShareObjectsTest {
             share.apply(change, time);
             if (left % 1000 == 0) {
                 reading.join();
-                BooleanSupplier reader = readerOf(share.beginImage(), twin.freeze().chunks(3000));
+                BooleanSupplier reader =
+                        readerOf(share.beginImage(), twin.freeze().chunks(3000));
                 reading = CompletableFuture.runAsync(() -> readToEnd(reader));
             }
         }

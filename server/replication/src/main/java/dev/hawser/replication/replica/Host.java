@@ -89,7 +89,8 @@ public final class Host implements ReplicaHost {
         disk.syncFolder();
         hasDamagedLog = disk.list().stream()
                 .anyMatch(name -> name.startsWith("wal-") && name.endsWith(GuardedDisk.DAMAGED_SUFFIX));
-        checkpoints = new CheckpointFolder(guarded, background, settings.checkpointBytesPerSecond(), settings.checkpointLogBytes());
+        checkpoints = new CheckpointFolder(
+                guarded, background, settings.checkpointBytesPerSecond(), settings.checkpointLogBytes());
         wal = new WriteAheadLog(recovery, guarded, walLoop, background, settings, this::onPinning);
     }
 

@@ -121,10 +121,12 @@ class ServerConfigTest {
     @Test
     void aStoreThatOtherMachinesCanReachTakesHalfOfItsOwn() throws IOException {
         var none = new Settings(null, Map.of());
-        assertThat(Stream.of(1024, 3072, 8192, 24_000, 65_536).map(mib -> Memory.from(none, mib, true).mib()))
+        assertThat(Stream.of(1024, 3072, 8192, 24_000, 65_536)
+                        .map(mib -> Memory.from(none, mib, true).mib()))
                 .containsExactly(256L, 1024L, 4096L, 12_000L, 12_288L);
 
-        String reachable = MINIMAL + "listen = '0.0.0.0:7400'\nadvertise = 'port-1:7400'\nsecurity.allow-unsecured-network = true\n";
+        String reachable = MINIMAL
+                + "listen = '0.0.0.0:7400'\nadvertise = 'port-1:7400'\nsecurity.allow-unsecured-network = true\n";
         Memory half = Memory.from(none, Memory.machineMib(), true);
         Memory quarter = Memory.from(none, Memory.machineMib(), false);
         assertThat(load(reachable, Map.of()).memory()).isEqualTo(half);
