@@ -5,6 +5,7 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the memory that clients' work in progress holds in a gateway, or in a server's leaders. Any thread may use it.
@@ -24,8 +25,12 @@ public final class MemoryBudget {
     private static final int PARTS_FOR_OPTIONAL = 4;
 
     private final LongSupplier limitBytes;
-    private final Map<Object, Long> bytesByHolder = new HashMap<>();
+    private final Map<Object, Held> heldByHolder = new HashMap<>();
     private long takenBytes;
+
+    private static final class Held {
+        long bytes;
+    }
 
     public MemoryBudget(long limitBytes) {
         this(() -> limitBytes);
@@ -60,12 +65,13 @@ public final class MemoryBudget {
     }
 
     private boolean tryTake(Object holder, long bytes, long mostToLeaveBytes, long mostBytes) {
-        long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + bytes;
+        Held held = heldByHolder.get(holder);
+        long ownBytes = (held == null ? 0 : held.bytes) + bytes;
         long mustLeaveBytes = Math.min(ownBytes, mostToLeaveBytes);
         if (takenBytes + bytes + mustLeaveBytes > mostBytes) {
             return false;
         }
-        take(holder, bytes);
+        add(holder, held, bytes);
         return true;
     }
 
@@ -74,23 +80,23 @@ public final class MemoryBudget {
         if (takenBytes > 0) {
             return tryTake(holder, bytes);
         }
-        take(holder, bytes);
+        add(holder, heldByHolder.get(holder), bytes);
         return true;
     }
 
     public synchronized void giveBack(Object holder, long bytes) {
-        long ownBytes = bytesByHolder.getOrDefault(holder, 0L);
+        Held held = heldByHolder.get(holder);
+        long ownBytes = held == null ? 0 : held.bytes;
         invariant(bytes <= ownBytes, "%s bytes are given back, of %s that were taken", bytes, ownBytes);
-        if (ownBytes == bytes) {
-            bytesByHolder.remove(holder);
-        } else {
-            bytesByHolder.put(holder, ownBytes - bytes);
-        }
-        takenBytes -= bytes;
+        add(holder, held, -bytes);
     }
 
-    private void take(Object holder, long bytes) {
-        bytesByHolder.merge(holder, bytes, Long::sum);
+    private void add(Object holder, @Nullable Held known, long bytes) {
+        Held held = known != null ? known : heldByHolder.computeIfAbsent(holder, unused -> new Held());
+        held.bytes += bytes;
         takenBytes += bytes;
+        if (held.bytes == 0) {
+            heldByHolder.remove(holder);
+        }
     }
 }

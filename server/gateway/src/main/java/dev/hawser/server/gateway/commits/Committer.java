@@ -37,6 +37,12 @@ public final class Committer {
         }
     }
 
+    void stopHolding(InFlight flight) {
+        if (!heldBack.isEmpty()) {
+            heldBack.remove(flight.id.id(), flight);
+        }
+    }
+
     public Caller caller() {
         return caller;
     }

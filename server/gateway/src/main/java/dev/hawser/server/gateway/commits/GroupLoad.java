@@ -34,6 +34,10 @@ final class GroupLoad {
 
     final int group;
 
+    /** The loads of an attempt that has no other group. */
+    final GroupLoad[] alone = {this};
+
+
     private final Silence silence;
     private final RecentRate rate;
     private final WaitForecast forecast;

@@ -5,6 +5,8 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.compute.Returned;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mesh;
@@ -29,17 +31,36 @@ final class InFlight {
     /** A large attempt is given the time that it would take at this many bytes in a microsecond. */
     private static final int SLOWEST_BYTES_PER_MICRO = 8;
 
+    private static final Request[] NO_REQUESTS = {};
+
     final AttemptId id;
+
+    /** The parts of its id, and its links, for {@link Flights}. */
+    final int digest;
+
+    private final int number;
+    private final long owner;
+    private final long origin;
+    private final long birth;
+    @Nullable InFlight nextInBucket;
+    @Nullable InFlight older;
+    @Nullable InFlight newer;
+
     final boolean writes;
     final int bytes;
     final EncodedParts parts;
     final Committer from;
-    final Tally tally = new Tally();
     final List<Integer> groups;
+
+    /** Those of its groups, in the same order. */
+    final GroupLoad[] loads;
     final UsedShare[] shares;
 
     /** What the groups are asked: for their votes, or later to recheck its reads. There is none while it waits for a time round. */
-    List<Request> requests = List.of();
+    Request[] requests = NO_REQUESTS;
+
+    /** Most attempts end with their first vote, and never need one. */
+    private @Nullable Tally tally;
 
     /** What to do about the attempt's turn once there is a verdict. */
     private Runnable afterVerdict;
@@ -80,6 +101,9 @@ final class InFlight {
     /** The group that gave that no. */
     int denier;
 
+    /** What its commit has returned. */
+    Returned returned = Returned.NONE;
+
     boolean rechecking;
 
     /** Whether it takes room in its groups' windows. */
@@ -91,8 +115,15 @@ final class InFlight {
             UsedShare[] shares,
             Committer from,
             List<Integer> groups,
+            GroupLoad[] loads,
             Runnable afterVerdict) {
         this.id = id;
+        this.digest = id.digest();
+        this.number = id.number();
+        this.owner = id.id().owner();
+        this.origin = id.id().origin();
+        this.birth = id.id().birth();
+        this.loads = loads;
         this.writes = !parts.writeNothing();
         this.bytes = parts.heldBytes();
         this.parts = parts;
@@ -100,6 +131,27 @@ final class InFlight {
         this.afterVerdict = afterVerdict;
         this.groups = groups;
         this.shares = shares;
+    }
+
+    boolean is(AttemptId other) {
+        TxId otherId = other.id();
+        return digest == other.digest()
+                && birth == otherId.birth()
+                && origin == otherId.origin()
+                && owner == otherId.owner()
+                && number == other.number();
+    }
+
+    Tally tally() {
+        if (tally == null) {
+            tally = new Tally();
+        }
+        return tally;
+    }
+
+    /** Tells whether it has counted no vote yet. */
+    boolean hasNoTally() {
+        return tally == null;
     }
 
     /** One that only reads may commit at its snapshot, a time that is the process's own and must go no further. */
@@ -116,7 +168,7 @@ final class InFlight {
         return writes
                 && !withdrawn
                 && ifDenied == null
-                && groups.size() == 1
+                && loads.length == 1
                 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
     }
 
@@ -127,11 +179,21 @@ final class InFlight {
 
     /** Stops asking the groups, and ends its turn. */
     void endRequests() {
-        requests.forEach(Request::abandon);
-        requests = List.of();
+        abandonRequests();
         Runnable once = afterVerdict;
         afterVerdict = () -> {};
         once.run();
+    }
+
+    void abandonRequests() {
+        for (Request request : requests) {
+            request.abandon();
+        }
+        requests = NO_REQUESTS;
+    }
+
+    boolean awaitsAny() {
+        return awaitsAnyOf(group -> true);
     }
 
     /** Returns the request to the group, if its vote is still awaited. */
@@ -167,7 +229,7 @@ final class InFlight {
     boolean mayGetBetterReason() {
         return denial != null
                 && weight(denial.reason()) < weight(Denial.Reason.CONFLICT)
-                && requests.stream().anyMatch(request -> request.awaited);
+                && awaitsAny();
     }
 
     /**
@@ -179,7 +241,7 @@ final class InFlight {
      */
     List<Request> rechecks(int lane) {
         Denial.Reason reason = Objects.requireNonNull(denial).reason();
-        boolean othersAgree = groups.stream().allMatch(group -> group == denier || tally.hasYesFrom(group));
+        boolean othersAgree = groups.stream().allMatch(group -> group == denier || tally().hasYesFrom(group));
         List<Request> rechecks = new ArrayList<>();
         for (Request request : requests) {
             boolean known = request.group == denier ? reason != Denial.Reason.TOO_MUCH_WORK : othersAgree;

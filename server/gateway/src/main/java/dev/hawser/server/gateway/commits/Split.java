@@ -15,10 +15,10 @@ import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.safety.Findings;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An attempt divided among the groups that it touches, and the message that each of them gets.
@@ -36,8 +36,8 @@ final class Split {
     private final Author author;
     private final UsedShare[] shares;
     private final int[] groupOfPart;
-    private final List<Integer> groups = new ArrayList<>(2);
-    private final List<UsedShare> misplaced = new ArrayList<>(0);
+    private List<Integer> groups = List.of();
+    private boolean isAnyMisplaced;
     private boolean usesShareOnlyReadable;
     private boolean readsDoubtfulCopy;
 
@@ -54,13 +54,18 @@ final class Split {
             readsDoubtfulCopy |= parts.reads(i) && caller.isInDoubt(share, whole.snapshot());
             int named = submit.groups().isEmpty() ? 0 : submit.groups().get(i);
             groupOfPart[i] = named == 0 ? share.entry().firstGroup() : named;
-            if (!share.mayBeIn(groupOfPart[i])) {
-                misplaced.add(share);
+            isAnyMisplaced |= !share.mayBeIn(groupOfPart[i]);
+            if (i == 0 || groupOfPart[i] != groupOfPart[i - 1]) {
+                addGroup(groupOfPart[i]);
             }
-            int place = Collections.binarySearch(groups, groupOfPart[i]);
-            if (place < 0) {
-                groups.add(-place - 1, groupOfPart[i]);
-            }
+        }
+    }
+
+    private void addGroup(int group) {
+        if (groups.isEmpty()) {
+            groups = List.of(group);
+        } else if (!groups.contains(group)) {
+            groups = Stream.concat(groups.stream(), Stream.of(group)).sorted().toList();
         }
     }
 
@@ -80,7 +85,7 @@ final class Split {
         }
         for (int group : groups) {
             if (catalog.mayLackFenceOf(whole.id(), group)) {
-                groups.add(0, Findings.ARBITER);
+                addGroup(Findings.ARBITER);
                 break;
             }
         }
@@ -92,9 +97,13 @@ final class Split {
         return groups;
     }
 
-    /** Returns the shares that are not where the process has said, as far as this gateway knows. */
-    List<UsedShare> misplaced() {
-        return misplaced;
+    /** Tells the process of the shares that are not where it has said, as far as this gateway knows. */
+    void tellOfMisplaced(Caller caller) {
+        for (int i = 0; isAnyMisplaced && i < shares.length; i++) {
+            if (!shares[i].mayBeIn(groupOfPart[i])) {
+                caller.send(shares[i].placement());
+            }
+        }
     }
 
     boolean usesShareOnlyReadable() {
@@ -107,7 +116,7 @@ final class Split {
     }
 
     boolean isWithdrawn() {
-        return (readsDoubtfulCopy || !misplaced.isEmpty()) && !parts.writeNothing();
+        return (readsDoubtfulCopy || isAnyMisplaced) && !parts.writeNothing();
     }
 
     /** Returns the message for one of the {@link #groups}. */
@@ -146,9 +155,10 @@ final class Split {
 
     /** Returns the shares that the attempt uses in the group, and that were created in another. */
     private List<Integer> movedInto(int group) {
-        List<Integer> moved = new ArrayList<>(0);
+        List<Integer> moved = List.of();
         for (int i = 0; i < shares.length; i++) {
             if (isWorkFor(i, group) && shares[i].entry().firstGroup() != group) {
+                moved = moved.isEmpty() ? new ArrayList<>() : moved;
                 moved.add(parts.share(i));
             }
         }

@@ -1,26 +1,27 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.Slice;
-import java.util.Arrays;
 
 /**
  * A run of encoded log entries in time order, with an index. It never changes: the arrays are shared with the tail that
  * it was cut from, which only writes beyond it.
  */
 public final class Entries {
-    private final byte[] bytes;
-    private final long[] times;
+    static final int OFFSET = 0;
+    static final int TIME = 1;
+    static final int COLUMNS = 2;
 
-    /** Entry i lies from offset i up to offset i + 1. */
-    private final int[] offsets;
+    private final byte[] bytes;
+
+    /** For each entry, its offset and then its time, so that one line of the processor's cache has both. The next offset is where it ends. */
+    private final long[] index;
 
     private final int from;
     private final int to;
 
-    Entries(byte[] bytes, long[] times, int[] offsets, int from, int to) {
+    Entries(byte[] bytes, long[] index, int from, int to) {
         this.bytes = bytes;
-        this.times = times;
-        this.offsets = offsets;
+        this.index = index;
         this.from = from;
         this.to = to;
     }
@@ -34,11 +35,11 @@ public final class Entries {
     }
 
     public int byteCount() {
-        return offsets[to] - offsets[from];
+        return offsetOf(to) - offsetOf(from);
     }
 
     public Slice encoded() {
-        return new Slice(bytes, offsets[from], byteCount());
+        return new Slice(bytes, offsetOf(from), byteCount());
     }
 
     /** Returns the entries above the time. */
@@ -56,8 +57,8 @@ public final class Entries {
         if (byteCount() <= maxBytes) {
             return this;
         }
-        int found = Arrays.binarySearch(offsets, from, to, offsets[from] + maxBytes);
-        return cut(from, Math.max(from + 1, found >= 0 ? found : -found - 2));
+        int firstBeyond = search(OFFSET, from, to, (long) offsetOf(from) + maxBytes);
+        return cut(from, Math.max(from + 1, firstBeyond - 1));
     }
 
     /** Returns about as many of the last entries as fit the size. */
@@ -72,7 +73,7 @@ public final class Entries {
 
     /** Returns the time of the last entry. There must be one. */
     long lastTime() {
-        return times[to - 1];
+        return timeOf(to - 1);
     }
 
     /** Returns the lowest time such that the entries after it fit the size, or 0 if all of them do. */
@@ -82,26 +83,40 @@ public final class Entries {
     }
 
     private Entries cut(int newFrom, int newTo) {
-        return newFrom == from && newTo == to ? this : new Entries(bytes, times, offsets, newFrom, newTo);
+        return newFrom == from && newTo == to ? this : new Entries(bytes, index, newFrom, newTo);
     }
 
     private int firstAbove(long time) {
         // Nearly every search is for a view of a moment ago, so it starts among the entries that are still in cache.
         int high = to;
         int step = 1;
-        while (high - step >= from && times[high - step] > time) {
+        while (high - step >= from && timeOf(high - step) > time) {
             high -= step;
             step *= 2;
         }
-        int low = Math.max(from, high - step + 1);
+        return search(TIME, Math.max(from, high - step + 1), high, time);
+    }
+
+    /** Returns the first entry of a range that has more than the value in the column, or else the range's end. */
+    private int search(int column, int first, int end, long value) {
+        int low = first;
+        int high = end;
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (times[middle] > time) {
+            if (index[COLUMNS * middle + column] > value) {
                 high = middle;
             } else {
                 low = middle + 1;
             }
         }
         return low;
+    }
+
+    private int offsetOf(int entry) {
+        return (int) index[COLUMNS * entry + OFFSET];
+    }
+
+    private long timeOf(int entry) {
+        return index[COLUMNS * entry + TIME];
     }
 }

@@ -1,6 +1,9 @@
 package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
+import static dev.hawser.server.gateway.hub.Entries.COLUMNS;
+import static dev.hawser.server.gateway.hub.Entries.OFFSET;
+import static dev.hawser.server.gateway.hub.Entries.TIME;
 
 import dev.hawser.kernel.bytes.Slice;
 
@@ -13,23 +16,27 @@ final class Tail {
     private static final int MIN_ENTRIES = 16;
 
     private byte[] bytes = new byte[0];
-    private long[] times = new long[0];
-    private int[] offsets = new int[1];
+
+    /** See {@link Entries}. */
+    private long[] index = new long[1];
+
     private int from;
     private int to;
+    private int endOffset;
     private long lastTime;
     private long releasedBytes;
 
     void append(long time, Slice entry) {
         invariant(from == to || time >= lastTime, "an entry at %s follows one at %s", time, lastTime);
         lastTime = time;
-        if (to == times.length || bytes.length - offsets[to] < entry.length()) {
+        if (to == index.length / COLUMNS || bytes.length - endOffset < entry.length()) {
             move(entry.length());
         }
-        System.arraycopy(entry.array(), entry.offset(), bytes, offsets[to], entry.length());
-        times[to] = time;
-        offsets[to + 1] = offsets[to] + entry.length();
+        System.arraycopy(entry.array(), entry.offset(), bytes, endOffset, entry.length());
+        endOffset += entry.length();
+        index[COLUMNS * to + TIME] = time;
         to++;
+        index[COLUMNS * to + OFFSET] = endOffset;
     }
 
     void dropFirst(int count) {
@@ -40,12 +47,12 @@ final class Tail {
     }
 
     int byteCount() {
-        return offsets[to] - offsets[from];
+        return endOffset - (int) index[COLUMNS * from + OFFSET];
     }
 
     /** Returns the size of its arrays, all of which stay in the heap for as long as any of their entries does. */
     long heldBytes() {
-        return bytes.length + (long) times.length * (Long.BYTES + Integer.BYTES);
+        return bytes.length + (long) index.length * Long.BYTES;
     }
 
     /** Returns the size of all the arrays that it has moved out of. */
@@ -54,25 +61,24 @@ final class Tail {
     }
 
     Entries entries() {
-        return new Entries(bytes, times, offsets, from, to);
+        return new Entries(bytes, index, from, to);
     }
 
     private void move(int spareBytes) {
         int count = to - from;
-        int start = offsets[from];
         int length = byteCount();
+        int start = endOffset - length;
         byte[] newBytes = new byte[Math.max(MIN_BYTES, length + length / 2 + spareBytes)];
-        long[] newTimes = new long[MIN_ENTRIES + count + count / 2];
-        int[] newOffsets = new int[newTimes.length + 1];
+        long[] newIndex = new long[COLUMNS * (MIN_ENTRIES + count + count / 2) + 1];
         System.arraycopy(bytes, start, newBytes, 0, length);
-        System.arraycopy(times, from, newTimes, 0, count);
+        System.arraycopy(index, COLUMNS * from, newIndex, 0, COLUMNS * count + 1);
         for (int i = 0; i <= count; i++) {
-            newOffsets[i] = offsets[from + i] - start;
+            newIndex[COLUMNS * i + OFFSET] -= start;
         }
         releasedBytes += heldBytes();
         bytes = newBytes;
-        times = newTimes;
-        offsets = newOffsets;
+        index = newIndex;
+        endOffset = length;
         from = 0;
         to = count;
     }
