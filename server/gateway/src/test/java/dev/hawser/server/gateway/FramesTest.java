@@ -4,6 +4,7 @@ import static dev.hawser.server.gateway.Scene.add;
 import static dev.hawser.server.gateway.Scene.set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
@@ -17,7 +18,10 @@ import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FramesTest {
     static final GatewaySettings SETTINGS = GatewaySettings.DEFAULT
@@ -41,6 +45,55 @@ class FramesTest {
         assertThat(watcher.packets).hasSize(1);
         assertThat(watcher.entryTimes).containsExactly(first, second);
         assertThat(watcher.counters(yard)).isEqualTo(Map.of("a", 3L));
+    }
+
+    @Test
+    void aHurriedFramePutsTheNextBeatOff() {
+        List<ScriptedProcess> crowd = crowdOf(150);
+        ScriptedProcess eager = crowd.get(0);
+        int hurried = 0;
+        for (int millis = 0; millis < 1_000; millis++) {
+            long time = scene.first.commit(yard, add("a", 1));
+            scene.runMillis(1);
+            if (millis % 15 == 0) {
+                eager.say(new ToGateway.Hurry(time));
+                hurried++;
+            }
+        }
+
+        assertThat(eager.take(FrameEnd.class)).hasSizeBetween(hurried, hurried + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, 20", "150, 20", "300, 30", "600, 40"})
+    void aCrowdsFramesAreSpreadOverABeatThatGrowsWithIt(int sessions, int beatMillis) {
+        List<ScriptedProcess> crowd = crowdOf(sessions);
+        var lastFrameAt = new int[sessions];
+        int frames = 0;
+        for (int millis = 1; millis <= 600; millis++) {
+            scene.first.commit(yard, add("a", 1));
+            scene.runMillis(1);
+            int before = frames;
+            for (int i = 0; i < sessions; i++) {
+                if (!crowd.get(i).take(FrameEnd.class).isEmpty()) {
+                    frames++;
+                    lastFrameAt[i] = millis;
+                }
+                assertThat(millis - lastFrameAt[i]).isLessThanOrEqualTo(beatMillis + 1);
+            }
+            assertThat(frames - before).isLessThanOrEqualTo(Math.max(30, sessions / 7));
+        }
+
+        assertThat(frames).isCloseTo(sessions * 600 / beatMillis, withinPercentage(10));
+    }
+
+    /** Returns watchers whose beats have settled. */
+    private List<ScriptedProcess> crowdOf(int sessions) {
+        List<ScriptedProcess> crowd =
+                Stream.generate(() -> scene.process(yard)).limit(sessions).toList();
+        scene.runMillis(100);
+        crowd.forEach(process -> process.take(FrameEnd.class));
+        return crowd;
     }
 
     @Test

@@ -37,7 +37,6 @@ final class GroupLoad {
     /** The loads of an attempt that has no other group. */
     final GroupLoad[] alone = {this};
 
-
     private final Silence silence;
     private final RecentRate rate;
     private final WaitForecast forecast;

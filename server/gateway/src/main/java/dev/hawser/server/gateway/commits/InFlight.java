@@ -5,8 +5,8 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.commit.Part;
-import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.compute.Returned;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mesh;
@@ -42,9 +42,15 @@ final class InFlight {
     private final long owner;
     private final long origin;
     private final long birth;
-    @Nullable InFlight nextInBucket;
-    @Nullable InFlight older;
-    @Nullable InFlight newer;
+
+    @Nullable
+    InFlight nextInBucket;
+
+    @Nullable
+    InFlight older;
+
+    @Nullable
+    InFlight newer;
 
     final boolean writes;
     final int bytes;
@@ -54,6 +60,7 @@ final class InFlight {
 
     /** Those of its groups, in the same order. */
     final GroupLoad[] loads;
+
     final UsedShare[] shares;
 
     /** What the groups are asked: for their votes, or later to recheck its reads. There is none while it waits for a time round. */
@@ -227,9 +234,7 @@ final class InFlight {
 
     /** Tells whether some group that has not voted could give a better reason for the denial. */
     boolean mayGetBetterReason() {
-        return denial != null
-                && weight(denial.reason()) < weight(Denial.Reason.CONFLICT)
-                && awaitsAny();
+        return denial != null && weight(denial.reason()) < weight(Denial.Reason.CONFLICT) && awaitsAny();
     }
 
     /**

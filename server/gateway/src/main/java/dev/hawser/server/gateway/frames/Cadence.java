@@ -3,7 +3,7 @@ package dev.hawser.server.gateway.frames;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 
-/** Says which beats one session can do without, and when it has been too long without a frame. */
+/** Says when one session needs its next beat, and when it has been too long without a frame. */
 final class Cadence {
     /** With nothing else to say, a frame still moves the view this often. */
     private static final int QUIET_TICKS = 3;
@@ -11,10 +11,13 @@ final class Cadence {
     /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
     private static final int CONTENDER_TICKS = 50;
 
+    private static final long LONG_AGO_MICROS = Long.MIN_VALUE / 2;
+
     private final Silence silence;
     private final Loop loop;
     private final Pacer pacer;
     private long lastFrameAtMicros;
+    private boolean isLastFrameOffBeat;
     private long contendsUntilMicros = Long.MIN_VALUE;
 
     /** A session that resumes with shares is owed a frame from the start. */
@@ -27,22 +30,33 @@ final class Cadence {
 
     void onFrame() {
         lastFrameAtMicros = loop.nowMicros();
+        isLastFrameOffBeat = true;
     }
 
     void onTurn() {
         contendsUntilMicros = loop.nowMicros() + silence.microsOf(CONTENDER_TICKS);
     }
 
-    boolean canSkipBeat() {
-        long nowMicros = loop.nowMicros();
-        int beats = nowMicros < contendsUntilMicros ? 1 : pacer.beatsPerFrame();
-        // A hurried frame stands in for the beat that follows it closely.
-        return nowMicros - lastFrameAtMicros < beats * pacer.beatMicros() - pacer.beatMicros() * 3 / 4;
+    /** Returns the moment that is a beat after a frame which has been hurried since the last call, or else one long ago. */
+    long takePutOff() {
+        long micros = isLastFrameOffBeat ? lastFrameAtMicros + beatMicros(lastFrameAtMicros) : LONG_AGO_MICROS;
+        isLastFrameOffBeat = false;
+        return micros;
+    }
+
+    /** Hears that a beat has run, with any frame that it has made, and returns the gap to the next. */
+    long onBeat(long dueMicros) {
+        isLastFrameOffBeat = false;
+        return beatMicros(dueMicros);
+    }
+
+    private long beatMicros(long nowMicros) {
+        return nowMicros < contendsUntilMicros ? pacer.beatMicros() : pacer.watchersBeatMicros();
     }
 
     /** Tells whether the last beat has brought a frame, and the gap to the next is no longer than this. */
     boolean isFlowingWithin(long micros) {
-        long gapMicros = pacer.beatsPerFrame() * pacer.beatMicros() + pacer.beatMicros() / 4;
+        long gapMicros = pacer.watchersBeatMicros() + pacer.slackMicros();
         return gapMicros <= micros && loop.nowMicros() - lastFrameAtMicros <= gapMicros;
     }
 

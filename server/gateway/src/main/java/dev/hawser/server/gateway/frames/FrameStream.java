@@ -107,7 +107,7 @@ public final class FrameStream {
         open.moved().forEach(outlet::send);
         this.watches = watches;
         this.startTime = routes.clock().now();
-        this.beat = watches ? pacer.onBeat(this::onBeat) : Timer.NONE;
+        this.beat = watches ? pacer.onBeat(cadence, this::onBeat) : Timer.NONE;
     }
 
     /**
@@ -244,7 +244,7 @@ public final class FrameStream {
     /** Without a beat, this is what retries a frame that could not be made. */
     public void tick() {
         if (!watches && hurry.isOn()) {
-            onBeat();
+            onBeat(true);
         }
         if (writer.isUnderWay() && writer.hasBegunBefore(open.closed() - SLOW_DOWNLOAD_MICROS)) {
             Arrays.stream(open.shares()).forEach(share -> share.tap().noteSlowDownload());
@@ -353,16 +353,17 @@ public final class FrameStream {
         lostGroups = lost;
     }
 
-    private void onBeat() {
+    private void onBeat(boolean isFrameDue) {
         if (watches) {
             tellOfLostGroups();
         }
         if (!joins.isEmpty() && joins.failHopeless()) {
             movedCopies.keepOnly(held.all());
         }
-        outlet.release();
-        if (!joins.isEmpty() || writer.isUnderWay() || !cadence.canSkipBeat()) {
+        if (isFrameDue || !joins.isEmpty() || writer.isUnderWay()) {
             outlet.flushAfter(() -> advance(true));
+        } else {
+            outlet.release();
         }
     }
 
