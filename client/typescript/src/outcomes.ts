@@ -19,7 +19,7 @@ export type AbortReason =
  * - `slowLink`: round trips to the gateway take too long for its deadline.
  * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.
  * - `quota`: it would grow a share beyond the size that an operator has allowed.
- * - `readOnly`: an operator has made the cluster read-only, as for a last backup. Reads and resolves go on.
+ * - `readOnly`: an operator has made the cluster read-only, or is archiving the share. Reads and resolves go on.
  */
 export type RefusalReason =
   | 'unavailable'

@@ -26,7 +26,7 @@ export function refusalOf(denial: Denial): Refused | undefined {
     case 'readOnly':
       return refused(
         'readOnly',
-        'An operator has made the cluster read-only. Run it again once that has ended, or on the cluster that replaces it.',
+        'An operator has made the cluster read-only, or is archiving a share that it writes. Run it again once the cluster takes writes, or on its successor.',
       );
     case 'idUnusable':
     case 'impossibleTime':

@@ -32,6 +32,7 @@ import dev.hawser.cli.setup.InitCommand;
 import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
 import dev.hawser.cli.setup.SecurityCommand;
 import dev.hawser.cli.setup.ServerCommand;
+import dev.hawser.cli.transfer.ArchiveCommand;
 import dev.hawser.cli.transfer.DiscardCommand;
 import dev.hawser.cli.transfer.ExportCommand;
 import dev.hawser.cli.transfer.ImportCommand;
@@ -81,6 +82,7 @@ public final class HawserCommand {
             RestoreCommand.class,
             ExportCommand.class,
             ImportCommand.class,
+            ArchiveCommand.class,
             ReopenSharesCommand.class,
             DiscardCommand.class,
             RecoverCommand.class,

@@ -16,7 +16,7 @@ public enum RefusalReason {
     SLOW_LINK,
     /** It would grow the data, and some server's memory is full. Reads, deletes and writes that need no more room go on. */
     CLUSTER_FULL,
-    /** An operator has made the cluster read-only, as for a last backup. Reads and resolves go on. */
+    /** An operator has made the cluster read-only, as for a last backup, or is archiving the share. Reads and resolves go on. */
     READ_ONLY,
     /** The token does not grant what it needs. */
     DENIED,

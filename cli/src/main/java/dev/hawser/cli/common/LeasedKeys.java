@@ -5,6 +5,7 @@ import dev.hawser.client.copy.Pages;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.values.SealNote;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -25,6 +26,10 @@ public final class LeasedKeys {
 
     /** Takes any object of the share. */
     public void take(Key key, byte[] object) {
+        if (key.equals(SealNote.KEY)) {
+            // The archiving does not go on in a copy.
+            keys.add(key);
+        }
         LeaseNote note = LeaseNote.KEYS.contains(key) ? LeaseNote.in(key, object) : null;
         if (note != null && key.equals(LeaseNote.keyFor(note.entry()))) {
             keys.add(key);

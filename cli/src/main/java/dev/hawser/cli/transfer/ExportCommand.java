@@ -1,25 +1,9 @@
 package dev.hawser.cli.transfer;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.hawser.Hawser;
-import dev.hawser.cli.backup.Copies;
-import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
-import dev.hawser.client.backup.RollingCopy;
-import dev.hawser.client.backup.Spool;
-import dev.hawser.client.collections.InOrder;
-import dev.hawser.client.copy.Pages;
-import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.server.json.JsonEntry;
-import dev.hawser.server.json.TypedJson;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,69 +15,18 @@ import picocli.CommandLine.Parameters;
         description =
                 "All are of one moment, which has every commit that was confirmed before the start. It needs room for the data in TMPDIR.")
 public final class ExportCommand extends PrintingCommand {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
-    private static final int BYTES_AT_ONCE = 1 << 20;
-
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
 
     @Parameters(paramLabel = "PATTERN", description = "The shares, such as yard/A or 'yard/*'.")
     private @Nullable String pattern;
 
-    private final List<Supplier<String>> lines = new ArrayList<>();
-    private int bytes;
-
     @Override
     public Integer call() {
         String wanted = Objects.requireNonNull(pattern);
-        try (Hawser hawser = cluster.builder().deadline(PATIENCE).connect();
-                var scratch = new ScratchFile(ScratchFile.defaultFolder())) {
-            Spool spool = scratch.newSpool();
-            RollingCopy copy = Copies.fill(spool, hawser, wanted, PATIENCE);
-            ReferencedShares referenced = ReferencedShares.settle(hawser, spool, wanted, copy, PATIENCE);
-            List<ListedShare> shares = spool.shares();
-            if (shares.isEmpty()) {
-                throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
-            }
-            for (ListedShare share : shares) {
-                if (LoadNote.allIn(spool, share).stream()
-                        .anyMatch(note -> note.isBeingFilled() || (note.filler() != 0 && !cluster.isOperator()))) {
-                    throw new IllegalStateException(
-                            "The share '%s' was closed by an import or a restore at the export's moment. Export it once it is open."
-                                    .formatted(share.name()));
-                }
-            }
-            var values = new TypedJson(referenced::toShow);
-            for (ListedShare share : shares) {
-                Pages objects = LoadNote.removeAllFrom(spool.read(share));
-                if (objects.size() == 0) {
-                    lines.add(JsonNodeFactory.instance.objectNode().put("share", share.name())::toString);
-                }
-                InOrder.visit(objects, KeyRange.ORDINARY, (key, object) -> {
-                    lines.add(() ->
-                            JsonEntry.toJson(share.name(), key, object, values).toString());
-                    bytes += key.length() + object.length;
-                    if (bytes >= BYTES_AT_ONCE) {
-                        printLines();
-                    }
-                });
-            }
-            printLines();
-        } catch (IOException failure) {
-            throw new IllegalStateException("Cannot use a temporary file: " + failure, failure);
+        try (Hawser hawser = cluster.builder().deadline(Export.PATIENCE).connect()) {
+            new Export(out()).write(hawser, wanted, cluster.isOperator());
         }
         return 0;
-    }
-
-    private void printLines() {
-        lines.parallelStream()
-                .map(Supplier::get)
-                .toList()
-                .forEach(line -> out().append(line).append('\n'));
-        lines.clear();
-        bytes = 0;
-        if (out().checkError()) {
-            throw new IllegalStateException("The export is incomplete, as its output was closed or its disk is full.");
-        }
     }
 }

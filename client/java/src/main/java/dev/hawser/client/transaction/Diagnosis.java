@@ -222,7 +222,7 @@ final class Diagnosis {
             case READ_ONLY ->
                 refused(
                         RefusalReason.READ_ONLY,
-                        "An operator has made the cluster read-only. Run it again once that has ended, or on the cluster that replaces it.");
+                        "An operator has made the cluster read-only, or is archiving a share that it writes. Run it again once the cluster takes writes, or on its successor.");
             case ID_UNUSABLE ->
                 refused(RefusalReason.INVALID, "Its id has been used before, or is too old. Run it with a new id.");
             default ->

@@ -44,7 +44,7 @@ public record Denial(
         SHARE_DELETED(false),
         /** A counter lies outside the bounds that it sets. */
         OUT_OF_BOUNDS(false),
-        /** An operator has made the cluster read-only. */
+        /** An operator has made the cluster read-only, or has sealed a share that it writes. */
         READ_ONLY(false),
         /** Another object has its value in a unique index. The denial names that object, and what it has found is the name of its share. */
         DUPLICATE(false),

@@ -12,6 +12,7 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.SealNote;
 import java.util.AbstractList;
 import java.util.List;
 
@@ -31,6 +32,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     private static final int APPENDS = 64;
     private static final int SETS_FIELDS = 128;
     private static final int OVERWRITES = 256;
+    private static final int SEALS = 1 << 16;
 
     /** A part's row has its share, its traits, and where it starts. */
     private static final int ROW_LENGTH = 3;
@@ -121,6 +123,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     /** Tells whether it has any write but adds and appends, which alone can share a mark. */
     public boolean overwrites(int part) {
         return (traits(part) & OVERWRITES) != 0;
+    }
+
+    /** Tells whether it writes the {@link SealNote}. */
+    public boolean seals(int part) {
+        return (traits(part) & SEALS) != 0;
     }
 
     public boolean appends(int part) {
@@ -220,6 +227,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
             int kind = in.readByte();
             int keyBytes = key();
             boolean isReserved = keyBytes > 0 && Key.beginsReserved(in.array()[in.position() - keyBytes]);
+            int seals = SealNote.isKey(in.array(), in.position() - keyBytes, in.position()) ? SEALS : 0;
             int traits = DOES_MORE_THAN_DELETE;
             switch (kind) {
                 case ChangeCursor.PUT -> fields(false);
@@ -257,6 +265,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
                 default -> throw new MalformedException("unknown kind of write " + kind);
             }
             Part.checkWrittenKey(keyBytes, isReserved, kind == ChangeCursor.PUT, kind == ChangeCursor.DELETE);
+            traits |= seals;
             return kind == ChangeCursor.ADD || kind == Write.APPEND ? traits : traits | OVERWRITES;
         }
 

@@ -10,9 +10,13 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
+import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.values.SealNote;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.RestoreStep;
@@ -49,7 +53,7 @@ class RequestsInEveryStateTest {
         MOVED_WITHOUT_THE_DIRECTORY("create delete list", ALL_BUT_STATUS),
         FULL("commit commit-unopened create", "grow merge"),
         BEYOND_QUOTAS("commit commit-unopened create lease", ""),
-        READ_ONLY("commit commit-unopened create delete delete-entry lease", "grow");
+        READ_ONLY("commit commit-unopened create delete delete-entry lease seal", "grow");
 
         private final String failing;
         private final String failingCommands;
@@ -60,7 +64,7 @@ class RequestsInEveryStateTest {
         }
     }
 
-    private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old");
+    private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old", "done");
 
     private static final String ALL_BUT_STATUS =
             "shares indexes revocations colocations quotas create-index drop-index colocate drop-colocation set-quota drop-quota revoke move drain undrain reopen grow merge call-off-merge"
@@ -125,6 +129,7 @@ class RequestsInEveryStateTest {
         var hawser = client.hawser();
         var open = client.share("yard/open").map("slots", Box.class);
         var unopened = story.await(client.findRemote("yard/unopened")).map("slots", Box.class);
+        story.await(client.open(List.of("done")));
         TransactionId used = hawser.newTransactionId();
         story.await(hawser.runAsync(TransactionOptions.DEFAULT.withId(used), tx -> open.put(tx, "a", new Box("X"))));
         story.await(hawser.runAsync(tx -> open.put(tx, "spare", new Box("S"))));
@@ -148,6 +153,8 @@ class RequestsInEveryStateTest {
         requests.put("resolve-unused", hawser.resolveAsync(hawser.newTransactionId()));
         requests.put("create", story.cluster.newClient(0).open(List.of("new")));
         requests.put("delete", hawser.deleteAsync("old", story.idOf("old")));
+        requests.put(
+                "seal", hawser.runAsync(tx -> Raw.writer(tx, "done").write(new Change.Put(SealNote.KEY, Fields.NONE))));
         requests.put("list", hawser.listAsync(""));
         if (state != State.FULL) {
             // The tiny heaps of that state give one session no room for it beside all the others.

@@ -6,6 +6,7 @@ import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
@@ -56,6 +57,12 @@ final class AttemptCheck {
                 return new Problem(
                         Code.FORBIDDEN,
                         "the token grants no write right on " + share.entry().name());
+            }
+            if (parts.seals(part)
+                    && !caller.identity().may(Right.ADMIN, share.entry().name())) {
+                return new Problem(
+                        Code.FORBIDDEN,
+                        "archiving takes the admin right on " + share.entry().name());
             }
         }
         return null;

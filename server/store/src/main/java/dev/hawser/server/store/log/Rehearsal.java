@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Workspace;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.values.SealNote;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ShareObjects;
@@ -194,6 +195,8 @@ public final class Rehearsal {
                 }
             }
             long partBytes = 0;
+            // Archiving is a way to make room.
+            copy.changed.remove(SealNote.KEY);
             for (Key key : copy.changed) {
                 if (LeaseNote.KEYS.contains(key) && copy.objects.sizeOf(key) >= 0) {
                     leasing = part.share();

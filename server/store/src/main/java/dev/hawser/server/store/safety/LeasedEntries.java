@@ -8,6 +8,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.values.SealNote;
 import dev.hawser.server.peers.PlainAttempts;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,12 +48,15 @@ final class LeasedEntries {
         suspects.computeIfAbsent(share, unused -> Suspicion.HAS_MOVED_IN);
     }
 
-    /** Tells whether a plain attempt writes a note, or an entry that has one. It must then go by {@link #withEndsOfLeases}. */
+    /** Tells whether a plain attempt writes a note, an entry that has one, or a sealed share. It must then go by {@link #withEndsOfLeases}. */
     boolean concern(PlainAttempts attempts, int attempt) {
         byte[] array = attempts.array(attempt);
         for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
             int share = attempts.share(part);
             boolean mayHaveNotes = mayHaveNotes(share);
+            if (mayHaveNotes && isSealed(share)) {
+                return true;
+            }
             for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
                 if (isNote(array, attempts.keyStart(write), attempts.keyEnd(write))
                         || (mayHaveNotes && presentNoteOf(share, attempts.key(attempt, write)) != null)) {
@@ -79,6 +83,20 @@ final class LeasedEntries {
             }
         }
         return parts == null ? null : attempt.withParts(parts);
+    }
+
+    /** Tells whether the attempt writes a share that has a {@link SealNote}. */
+    boolean writesSealedShare(Attempt attempt) {
+        for (Part part : attempt.parts()) {
+            if (!part.writes().isEmpty() && mayHaveNotes(part.share()) && isSealed(part.share())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean isSealed(int share) {
+        return decided.share(share).sizeOf(SealNote.KEY) >= 0;
     }
 
     private Set<Key> notesBrokenBy(Part part) {
