@@ -247,10 +247,21 @@ public final class PlainAttempts {
         return firstParts[attempt + 1];
     }
 
+    public AttemptId id(int attempt) {
+        return AttemptId.read(readerAt(attempt, starts[attempt]));
+    }
+
+    public Author author(int attempt) {
+        return Author.read(readerAt(attempt, authorStarts[attempt]));
+    }
+
+    private ByteReader readerAt(int attempt, int position) {
+        return new ByteReader(arrays[attempt], position, arrays[attempt].length - position);
+    }
+
     /** Makes objects of it. */
     public BundledAttempt decode(int attempt) {
-        return BundledAttempt.read(
-                new ByteReader(arrays[attempt], starts[attempt], arrays[attempt].length - starts[attempt]));
+        return BundledAttempt.read(readerAt(attempt, starts[attempt]));
     }
 
     // Parts.
@@ -311,6 +322,12 @@ public final class PlainAttempts {
     /** Returns where a write's encoding starts. Its first byte is its kind. */
     public int writeStart(int write) {
         return itemStarts[write];
+    }
+
+    /** Tells whether a write keeps some of its object. */
+    public boolean isPartial(int attempt, int write) {
+        int kind = arrays[attempt][itemStarts[write]];
+        return kind != ChangeCursor.PUT && kind != ChangeCursor.DELETE;
     }
 
     public int writeEnd(int write) {

@@ -110,23 +110,28 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     @Override
-    public void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale) {
-        take(lane, message, isLikelyStale, null);
+    public void onUnbundled(Mailbox lane, ToGroup.Validate message) {
+        onValidate(lane, message);
+    }
+
+    @Override
+    public void onLost(Mailbox lane, AttemptId attempt, Author author, Vote.No no) {
+        voteRoutes.send(lane, voted(attempt, no));
+        hotObjects.lost(no.denial(), author.label());
     }
 
     void onValidate(Mailbox lane, ToGroup.Validate message) {
-        take(lane, message, false, null);
+        take(lane, message, null);
     }
 
     /** The task runs once the lane has been told that the attempt has lost to a rival. */
     void onValidate(Mailbox lane, ToGroup.Validate message, Runnable onLoss) {
-        take(lane, message, true, onLoss);
+        take(lane, message, onLoss);
     }
 
-    private void take(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale, @Nullable Runnable onLoss) {
+    private void take(Mailbox lane, ToGroup.Validate message, @Nullable Runnable onLoss) {
         var request =
                 new Request(lane, message, turns.requestOf(message.attempt().id()), context.nowMicros());
-        request.isLikelyStale = isLikelyStale;
         request.onLoss = onLoss;
         Request known = unanswered.get(request.id);
         if (known != null) {
@@ -330,7 +335,7 @@ final class AttemptScheduler implements Bundles.Host {
             waiting.add(request);
             return;
         }
-        if (request.isLikelyStale || request.hasTurn() || turns.concern(request.attempt)) {
+        if (request.onLoss != null || request.hasTurn() || turns.concern(request.attempt)) {
             if (turnedAway(request, command.leavesMarks())) {
                 return;
             }
@@ -447,9 +452,6 @@ final class AttemptScheduler implements Bundles.Host {
 
         /** Whether it waits for an older turn or a starved read, so that validating it again would show nothing. */
         boolean givesWay;
-
-        /** Whether it is worth looking for a stale read, whose no needs no batch. */
-        boolean isLikelyStale;
 
         /** Whether it writes a hot key. */
         boolean isHot;

@@ -1,5 +1,9 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.store.safety.Decider;
+import dev.hawser.server.peers.Vote;
+import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.replication.world.Mailbox;
@@ -17,12 +21,16 @@ import java.util.Iterator;
  * The lanes' bundles that wait for a batch. They are not read until then, so a backlog makes no commit dearer.
  *
  * <p>An attempt that meets no turn and plainly passes is committed straight from its bytes, and answered with the rest of its bundle. The
- * leader keeps nothing for it. Any other is decoded, and treated as if it had just arrived alone.
+ * leader keeps nothing for it. One that has read something stale is denied from its bytes too, as a backlog makes many such. Any other is decoded, and treated as if it had just arrived alone.
  */
 final class Bundles {
 
     /** The attempts in a bundle are small, and gateways have limited each identity's, so all of them are one holder of memory. */
     private static final String HOLDER = "bundles";
+
+    private static final int PREFETCHED_ATTEMPTS = 512;
+    private static final int USUAL_ATTEMPT_BYTES = 512;
+    private static final int CACHE_LINE_BYTES = 64;
 
     /** What bundles need of the rest of their leader. */
     interface Host {
@@ -32,8 +40,11 @@ final class Bundles {
         /** Tells whether a plain attempt may be decided without a closer look at turns and moves. */
         boolean admits(PlainAttempts attempts, int attempt);
 
-        /** Takes an attempt that needs a closer look. One that is plain and yet did not pass has most likely read something stale. */
-        void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale);
+        /** Takes an attempt that needs a closer look. */
+        void onUnbundled(Mailbox lane, ToGroup.Validate message);
+
+        /** Takes the final no to an attempt that has read something stale. */
+        void onLost(Mailbox lane, AttemptId attempt, Author author, Vote.No no);
 
         /** Hears of commits in the batch that is being cut, as {@code ToLane.Commits} has them. The result runs when that has been applied. */
         Runnable onForeseen(Mailbox lane, Slice commits);
@@ -45,6 +56,9 @@ final class Bundles {
     private final PlainAttempts table;
     private final ByteWriter commits = new ByteWriter();
     private int size;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private long prefetchedSum;
 
     Bundles(GroupContext context, Crowding crowding) {
         this.context = context;
@@ -74,6 +88,7 @@ final class Bundles {
 
     /** Decides the oldest attempts, up to so many. Some go even into a full batch, or large commits could keep them out for ever. */
     void decide(Batcher.Cut cut, int most) {
+        prefetchBytes(most);
         for (int left = most; left > 0 && (left == most || !cut.isFull()); table.clear()) {
             for (Iterator<Waiting> next = queue.iterator(); table.size() < left && !table.isFull(); ) {
                 next.next().fillTable(left);
@@ -89,6 +104,22 @@ final class Bundles {
                 }
             }
         }
+    }
+
+    /** Another core has written the bytes. In so short a loop, the waits for them overlap. */
+    private void prefetchBytes(int most) {
+        long sum = 0;
+        int left = Math.min(most, PREFETCHED_ATTEMPTS);
+        for (Iterator<Waiting> next = queue.iterator(); left > 0; ) {
+            Waiting waiting = next.next();
+            Slice bytes = waiting.bundle.attempts();
+            int end = Math.min(bytes.offset() + bytes.length(), waiting.position + left * USUAL_ATTEMPT_BYTES);
+            for (int position = waiting.position; position < end; position += CACHE_LINE_BYTES) {
+                sum += bytes.array()[position];
+            }
+            left -= waiting.unread;
+        }
+        prefetchedSum += sum;
     }
 
     private void noteCommit(int row, long time) {
@@ -128,17 +159,19 @@ final class Bundles {
             int traced = 0;
             for (int row = firstRow; row < endRow; row++) {
                 crowding.onAttempt(lane.server(), table.origin(row));
-                long time = isAdmitted && table.isPlain(row) && host.admits(table, row)
-                        ? cut.draft().tryCommit(table, row)
-                        : 0;
+                boolean isPlain = isAdmitted && table.isPlain(row);
+                long time = isPlain && host.admits(table, row) ? cut.draft().tryCommit(table, row) : 0;
+                Decider.Loss loss = isPlain && time == 0 ? cut.draft().tryDeny(table, row) : null;
                 if (time > 0) {
                     noteCommit(row, time);
                     traced += Trace.follows(table.origin(row), table.birth(row)) ? 1 : 0;
+                } else if (loss != null) {
+                    answer(cut, table.id(row), table.author(row), loss);
                 } else {
                     // With an earlier rank it could spoil a turn that was granted while it waited here.
                     BundledAttempt ranked =
                             table.decode(row).rankedAt(context.clock().now());
-                    host.onUnbundled(lane, bundle.alone(ranked, context.group()), table.isPlain(row));
+                    host.onUnbundled(lane, bundle.alone(ranked, context.group()));
                     cut.takeNewlyQueued();
                 }
             }
@@ -146,6 +179,14 @@ final class Bundles {
                 answerAfter(cut, Slice.of(commits.takeArray()), traced);
             }
             return endRow;
+        }
+
+        private void answer(Batcher.Cut cut, AttemptId id, Author author, Decider.Loss loss) {
+            if (loss.isFinal()) {
+                host.onLost(lane, id, author, loss.vote());
+            } else {
+                cut.whenApplied(unused -> host.onLost(lane, id, author, loss.vote()));
+            }
         }
 
         private void answerAfter(Batcher.Cut cut, Slice answer, int traced) {

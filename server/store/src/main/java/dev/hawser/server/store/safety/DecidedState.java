@@ -130,8 +130,18 @@ final class DecidedState extends GroupView {
     }
 
     @Override
-    long lastWriteOf(int share, Key key) {
-        return writes.lastWriteOf(share, key);
+    boolean isWrittenAfter(int share, Key key, long time) {
+        return writes.isWrittenAfter(share, key, time, /* mustBeApplied= */ false);
+    }
+
+    @Override
+    boolean hasForgottenDeleteAfter(int share, long time) {
+        return applied.hasForgottenDeleteAfter(share, time);
+    }
+
+    /** A delete that is later than the term's beginning and all arrivals can have been forgotten only by this term's decision. */
+    boolean mayHaveForgottenDeleteAfter(long time) {
+        return time < Math.max(deletesThrough, recentWrites.unknownThrough());
     }
 
     @Override
@@ -183,6 +193,7 @@ final class DecidedState extends GroupView {
     /** Notes that a share arrives, whose keys were written up to the time. */
     void noteArrival(long time) {
         recentWrites.addAll(time);
+        writes.sizeBounds.forget();
         unseen.noteArrival(time);
     }
 
@@ -228,7 +239,7 @@ final class DecidedState extends GroupView {
             Key key = write.getValue();
             if (!deleted.contains(id) && !layer.movingShares.contains(id)) {
                 layer.samples.add(
-                        new Sample(id, key, lastWriteOf(id, key), share(id).objectAt(key)));
+                        new Sample(id, key, writes.lastWriteOf(id, key), share(id).objectAt(key)));
             }
         }
         toSample.clear();

@@ -349,8 +349,15 @@ public final class GroupState extends GroupView {
         return own == null || own.mayBeWrittenAfter(share, keyHash, time);
     }
 
-    /** Unlike a look at {@link #shareFor}, this does not make a leader wait for the objects' thread. */
     @Override
+    boolean isWrittenAfter(int share, Key key, long time) {
+        DecidedState own = decidedIfCurrent();
+        return own == null
+                ? lastWriteOf(share, key) > time
+                : own.writes.isWrittenAfter(share, key, time, /* mustBeApplied= */ true);
+    }
+
+    /** Unlike a look at {@link #shareFor}, this does not make a leader wait for the objects' thread. */
     public long lastWriteOf(int share, Key key) {
         DecidedState own = decidedIfCurrent();
         return own == null ? share(share).lastWriteOf(key) : own.writes.lastAppliedWriteOf(share, key);
@@ -364,9 +371,19 @@ public final class GroupState extends GroupView {
         return Math.max(written, objects.lagging(share).horizon());
     }
 
-    /** Tells whether a delete after the time has been forgotten. If not, none will be before the next batch. */
+    /** Does the same as advice, and in a leader at next to no cost. Its time may be later, and may be that of a write that is only decided. */
+    public long completeBy(int share, Span span) {
+        DecidedState own = decidedIfCurrent();
+        return own != null && span instanceof Key key
+                ? Math.max(own.writes.completeBy(share, key), Math.min(last, objects.forgottenThrough()))
+                : completeAt(share, span);
+    }
+
+    @Override
     boolean hasForgottenDeleteAfter(int share, long time) {
-        return time < (time < objects.forgottenThrough() ? share(share) : objects.lagging(share)).horizon();
+        DecidedState own = decidedIfCurrent();
+        return (own == null || own.mayHaveForgottenDeleteAfter(time))
+                && time < (time < objects.forgottenThrough() ? share(share) : objects.lagging(share)).horizon();
     }
 
     @Nullable

@@ -31,16 +31,18 @@ public abstract sealed class GroupView permits GroupState, DecidedState {
     /** Returns false only if no key with the hash has been written after the time. It spares a look into the share. */
     abstract boolean mayBeWrittenAfter(int share, int keyHash, long time);
 
-    /** See {@link ShareView#lastWriteOf}. */
-    abstract long lastWriteOf(int share, Key key);
+    abstract boolean isWrittenAfter(int share, Key key, long time);
 
     /** See {@link ShareView#writtenAfter}. For a single key, a leader need not wait for its shares. */
     public final @Nullable Key writtenAfter(int share, Span span, long time) {
         if (span instanceof Key key) {
-            return mayBeWrittenAfter(share, key.hashCode(), time) && lastWriteOf(share, key) > time ? key : null;
+            return mayBeWrittenAfter(share, key.hashCode(), time) && isWrittenAfter(share, key, time) ? key : null;
         }
         return share(share).writtenAfter(span, time);
     }
+
+    /** Tells whether a delete after the time has been forgotten. If not, none will be before the next batch. */
+    abstract boolean hasForgottenDeleteAfter(int share, long time);
 
     /** Returns the part of it that the log has made. */
     abstract GroupState applied();

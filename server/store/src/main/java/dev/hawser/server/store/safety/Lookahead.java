@@ -80,16 +80,13 @@ final class Lookahead {
     private void run() {
         long sum = 0;
         for (int i = 0; i < keyCount; i++) {
-            sum += recent.timeOf(slots[i]) + pending.rows.load(slots[i]);
-        }
-        for (int i = 0; i < keyCount; i++) {
-            sum += state.objects.lagging(shares[i]).largestBytes();
+            sum += recent.load(slots[i]) + pending.rows.load(slots[i]);
         }
         for (int i = 0; i < keyCount; i++) {
             if (state.prefetcher.isFull()) {
                 state.prefetcher.run();
             }
-            if (recent.timeOf(slots[i]) > snapshots[i]) {
+            if (snapshots[i] == ALWAYS || (snapshots[i] != NEVER && recent.timeOf(slots[i]) > snapshots[i])) {
                 state.prefetcher.add(shares[i], hashes[i]);
             }
         }

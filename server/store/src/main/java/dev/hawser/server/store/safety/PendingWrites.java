@@ -53,8 +53,7 @@ final class PendingWrites {
         long earlier = find(share, attempts, attempt, write);
         long row = add(share, attempts.hash(write), array, start, earlier, time);
         rows.set(row, KEY_START_AND_END, pair(attempts.keyStart(write), keyEnd));
-        boolean isPartial = array[start] != ChangeCursor.PUT && array[start] != ChangeCursor.DELETE;
-        setGrowth(row, share, attempts.writeEnd(write) - keyEnd, earlier, isPartial);
+        setGrowth(row, share, attempts.writeEnd(write) - keyEnd, earlier, attempts.isPartial(attempt, write));
         return row;
     }
 

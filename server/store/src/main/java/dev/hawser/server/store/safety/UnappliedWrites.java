@@ -86,6 +86,7 @@ final class UnappliedWrites {
     }
 
     final PendingWrites pending;
+    final SizeBounds sizeBounds = new SizeBounds(this::largestBytesIn);
     private final GroupState applied;
     private final RecentWrites recent;
     private final BiConsumer<Integer, Key> onChange;
@@ -157,14 +158,16 @@ final class UnappliedWrites {
     /** Takes all writes of a plain part, none of whose deletes is of an absent key. */
     void add(PlainAttempts attempts, int attempt, int part, long time) {
         for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
-            note(pending.add(attempts.share(part), attempts, attempt, write, time), time);
+            long row = pending.add(attempts.share(part), attempts, attempt, write, time);
+            note(row, time, attempts.isPartial(attempt, write));
         }
     }
 
-    private void note(long row, long time) {
+    private void note(long row, long time, boolean isPartial) {
         // A prepared attempt may commit at an earlier time than its batch's, and must still count as unapplied.
         recent.add(pending.rows.hash(row), Math.max(time, newest.after + 1));
         long growth = pending.growth(row);
+        sizeBounds.onWrite(pending.share(row), growth, isPartial);
         if (growth > SMALL_GROWTH_BYTES && growth > newest.grownBytesIn(pending.share(row))) {
             if (newest.grownBytes.isEmpty()) {
                 withLargeWrites.add(newest);
@@ -185,6 +188,21 @@ final class UnappliedWrites {
     long lastWriteOf(int share, Key key) {
         long row = pending.find(share, key, pending.rows.end());
         return Math.max(row == UNKNOWN ? sorted(share).keys().timeOf(key) : 0, lastWriteOf(share, key, row));
+    }
+
+    /** Tells whether the key has been written after the time, by any decided batch or only by an applied one. */
+    boolean isWrittenAfter(int share, Key key, long time, boolean mustBeApplied) {
+        long row = pending.find(share, key, mustBeApplied ? firstUnappliedRow : pending.rows.end());
+        return (row >= 0 && pending.time(row) > time)
+                || (mustBeApplied ? lastWriteOf(share, key, row) : lastWriteOf(share, key)) > time;
+    }
+
+    /** Returns about the time of the key's last decided write, or a later one that has been applied. It looks into no share. */
+    long completeBy(int share, Key key) {
+        long row = pending.find(share, key, pending.rows.end());
+        return row >= 0
+                ? pending.time(row)
+                : Math.min(applied.last, recent.timeOf(RecentWrites.hashOf(share, key.hashCode())));
     }
 
     /** Returns the time of the share's latest write that is not yet applied, or 0. */
@@ -320,7 +338,7 @@ final class UnappliedWrites {
                     return false;
                 }
             }
-            note(pending.add(id, change, time), time);
+            note(pending.add(id, change, time), time, PendingWrites.isPartial(change));
             onChange.accept(id, change.key());
             return true;
         }

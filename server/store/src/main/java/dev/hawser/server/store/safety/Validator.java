@@ -1,5 +1,6 @@
 package dev.hawser.server.store.safety;
 
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
@@ -107,9 +108,12 @@ public final class Validator {
     /** Finds a read that has been, or may have been, overwritten since the snapshot. That can never be undone. */
     @Nullable
     Obstacle staleRead(Attempt attempt) {
+        if (attempt.parts() instanceof PlainParts plain && !mayMissDeletes(attempt)) {
+            return staleRead(plain, attempt.snapshot());
+        }
         for (Part part : attempt.parts()) {
             for (Span read : part.reads()) {
-                boolean deletesForgotten = state.applied().hasForgottenDeleteAfter(part.share(), attempt.snapshot());
+                boolean deletesForgotten = state.hasForgottenDeleteAfter(part.share(), attempt.snapshot());
                 Key written = state.writtenAfter(part.share(), read, attempt.snapshot());
                 if (written != null) {
                     return Obstacle.lasting(Denial.Reason.CONFLICT, part.share(), written);
@@ -118,6 +122,29 @@ public final class Validator {
                         && (read instanceof KeyRange
                                 || state.share(part.share()).sizeOf(read.from()) < 0)) {
                     return Obstacle.lasting(Denial.Reason.SNAPSHOT_TOO_OLD, part.share(), read.from());
+                }
+            }
+        }
+        return null;
+    }
+
+    private boolean mayMissDeletes(Attempt attempt) {
+        for (int part = 0; part < attempt.parts().size(); part++) {
+            if (state.hasForgottenDeleteAfter(attempt.shareOf(part), attempt.snapshot())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Does the same without decoding. */
+    private @Nullable Obstacle staleRead(PlainParts plain, long snapshot) {
+        for (int part = 0; part < plain.size(); part++) {
+            int share = plain.share(part);
+            for (int read = plain.firstRead(part); read < plain.firstWrite(part); read++) {
+                if (state.mayBeWrittenAfter(share, plain.hash(read), snapshot)
+                        && state.isWrittenAfter(share, plain.key(read), snapshot)) {
+                    return Obstacle.lasting(Denial.Reason.CONFLICT, share, plain.key(read));
                 }
             }
         }

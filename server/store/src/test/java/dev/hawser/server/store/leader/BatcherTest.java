@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.peers.Vote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -175,9 +176,12 @@ class BatcherTest {
         }
 
         @Override
-        public void onUnbundled(Mailbox lane, ToGroup.Validate message, boolean isLikelyStale) {
+        public void onUnbundled(Mailbox lane, ToGroup.Validate message) {
             countByBatch.merge(replica.proposed.size(), 1, Integer::sum);
         }
+
+        @Override
+        public void onLost(Mailbox lane, AttemptId attempt, Author author, Vote.No no) {}
 
         @Override
         public Runnable onForeseen(Mailbox lane, Slice commits) {

@@ -61,6 +61,7 @@ class DecidingAheadTest {
 
         assertThat(kindsOfVotes)
                 .contains("Committed", "Yes", "Expired", "CONFLICT", "BLOCKED", "GUARD_FAILED", "FENCED", "MOVED")
+                .contains("final loss", "decided loss")
                 .contains("IN_DOUBT", "OUT_OF_BOUNDS", "SHARE_DELETED", "ID_UNUSABLE", "READ_ONLY", "SNAPSHOT_TOO_OLD");
     }
 
@@ -116,11 +117,26 @@ class DecidingAheadTest {
                 if (time > 0) {
                     tabled.put(commands.size(), new Vote.Committed(time));
                 } else {
-                    draft.decide(ScriptedGroup.asReceived(command));
+                    decideAndCompareWithTable(draft, command);
                 }
                 commands.add(command);
             }
             proposed.add(new Proposal(draft.finish(), commands, tabled));
+        }
+
+        /** A no from a table must be the one that the whole way gives, and final only if the applied state shows it. */
+        private void decideAndCompareWithTable(Decider.Draft draft, Command command) {
+            Decider.Loss loss = ScriptedGroup.tryDeny(draft, command);
+            Vote vote = draft.decide(ScriptedGroup.asReceived(command));
+            if (loss != null) {
+                kindsOfVotes.add(loss.isFinal() ? "final loss" : "decided loss");
+                Attempt attempt = ((Command.Validate) command).attempt();
+                Denial denial = loss.vote().denial();
+                assertThat(vote).as("seed %s", seed).isEqualTo(loss.vote());
+                assertThat(loss.isFinal())
+                        .as("seed %s", seed)
+                        .isEqualTo(inTurn.lastWriteOf(denial.share(), denial.key()) > attempt.snapshot());
+            }
         }
 
         private void applyOldest() {

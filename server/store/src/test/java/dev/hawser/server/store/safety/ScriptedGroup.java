@@ -104,14 +104,24 @@ public final class ScriptedGroup {
 
     /** Has the draft commit an attempt on one group as if it had come in a bundle, and returns the time, or 0. */
     static long tryCommit(Decider.Draft draft, Command command) {
+        PlainAttempts table = tableOf(draft, command);
+        return table == null ? 0 : draft.tryCommit(table, 0);
+    }
+
+    static Decider.@Nullable Loss tryDeny(Decider.Draft draft, Command command) {
+        PlainAttempts table = tableOf(draft, command);
+        return table == null ? null : draft.tryDeny(table, 0);
+    }
+
+    private static @Nullable PlainAttempts tableOf(Decider.Draft draft, Command command) {
         if (!(command instanceof Command.Validate validate) || validate.groups().size() > 1) {
-            return 0;
+            return null;
         }
         var out = new ByteWriter();
         new BundledAttempt(validate.attempt(), validate.author()).write(out);
         var table = new PlainAttempts(1);
         table.add(out.toArray(), 0, out.size());
         draft.prefetch(table);
-        return table.isPlain(0) ? draft.tryCommit(table, 0) : 0;
+        return table.isPlain(0) ? table : null;
     }
 }
