@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Finds who holds claims on some keys. It serves both the marks of prepared attempts and the queues for turns. */
+/** Finds who holds claims on some keys. It serves the marks of prepared attempts, and what turns keep by range. */
 public final class ClaimTable<H> {
     /** Looking at a holder of ranges takes a search and several comparisons of keys. */
     private static final int STEPS_PER_RANGE = 6;
@@ -216,49 +216,26 @@ public final class ClaimTable<H> {
     }
 
     public void forEachOverlapping(Claim claim, Consumer<Held<H>> action) {
-        forEachOverlapping(claim, Allowance.UNLIMITED, action);
-    }
-
-    public void forEachOverlapping(Claim claim, Allowance allowance, Consumer<Held<H>> action) {
-        find(claim, allowance, held -> {
+        find(claim, held -> {
             action.accept(held);
             return false;
         });
     }
 
-    /** Returns, of the overlapping claims that pass the test, the one whose holder comes last before the given one. */
-    public @Nullable Held<H> findLastBefore(H limit, Claim claim, Allowance allowance, Predicate<Claim> test) {
+    /** Returns, of the overlapping ranges that pass the test, the one whose holder comes last, and before the given one if there is any. */
+    public @Nullable Held<H> findLastRangeBefore(
+            @Nullable H limit, Claim claim, Allowance allowance, Predicate<Held<H>> test) {
         OfShare<H> share = shares.get(claim.share());
         if (share == null) {
             return null;
         }
         Held<H> last = null;
-        for (int i = countBefore(share.ranges, limit) - 1;
+        for (int i = (limit == null ? share.ranges.size() : countBefore(share.ranges, limit)) - 1;
                 i >= 0 && last == null && allowance.take(STEPS_PER_RANGE);
                 i--) {
-            last = share.ranges.get(i).find(claim.span(), allowance, held -> test.test(held.claim()));
-        }
-        for (Peers<Held<H>> peers : share.keysWithin(claim.span())) {
-            if (!allowance.take(1)) {
-                break;
-            }
-            last = later(last, lastBefore(limit, peers, allowance, test));
+            last = share.ranges.get(i).find(claim.span(), allowance, test);
         }
         return last;
-    }
-
-    /** Returns whichever has the later holder. */
-    public @Nullable Held<H> later(@Nullable Held<H> one, @Nullable Held<H> other) {
-        return one == null || (other != null && order.compare(other.holder(), one.holder()) > 0) ? other : one;
-    }
-
-    private @Nullable Held<H> lastBefore(H limit, Peers<Held<H>> peers, Allowance allowance, Predicate<Claim> test) {
-        for (int i = countBefore(peers, limit) - 1; i >= 0 && allowance.take(1); i--) {
-            if (test.test(peers.get(i).claim())) {
-                return peers.get(i);
-            }
-        }
-        return null;
     }
 
     /** Returns how many claims it has removed. */

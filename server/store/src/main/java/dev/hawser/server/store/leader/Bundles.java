@@ -1,18 +1,18 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.store.safety.Decider;
-import dev.hawser.server.peers.Vote;
-import dev.hawser.server.peers.Author;
-import dev.hawser.server.peers.AttemptId;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.Size;
 import dev.hawser.server.meters.Trace;
+import dev.hawser.server.peers.AttemptId;
+import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
+import dev.hawser.server.store.safety.Decider;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;

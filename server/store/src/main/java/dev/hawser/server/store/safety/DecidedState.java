@@ -238,8 +238,8 @@ final class DecidedState extends GroupView {
             int id = write.getKey();
             Key key = write.getValue();
             if (!deleted.contains(id) && !layer.movingShares.contains(id)) {
-                layer.samples.add(
-                        new Sample(id, key, writes.lastWriteOf(id, key), share(id).objectAt(key)));
+                layer.samples.add(new Sample(
+                        id, key, writes.lastWriteOf(id, key), share(id).objectAt(key)));
             }
         }
         toSample.clear();

@@ -6,7 +6,6 @@ import static dev.hawser.server.store.safety.HashedQueue.UNKNOWN;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.PlainAttempts;

@@ -1,11 +1,11 @@
 package dev.hawser.server.store.safety;
 
-import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Found;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Span;

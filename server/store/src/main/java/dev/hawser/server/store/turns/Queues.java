@@ -1,13 +1,10 @@
 package dev.hawser.server.store.turns;
 
-import dev.hawser.kernel.commit.Claim;
-import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.turns.TurnClaims.Query;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,41 +21,40 @@ final class Queues {
     /** All who wait directly for a ticket are placed anew when it leaves. Beyond so many, they line up by age. */
     private static final int MAX_ABREAST = 16;
 
-    final ClaimTable<Seniority> allClaims = newTable();
-    final ClaimTable<Seniority> frontClaims = newTable();
-    final ClaimTable<Seniority> grantedClaims = newTable();
-    final ClaimTable<Seniority> grantedLongClaims = newTable();
+    private static final Query WRITERS = Query.all(Clash.BOTH_WRITE);
+    private static final Query ALL = Query.all(Clash.CONFLICT);
+    private static final Query AT_FRONT = new Query(Clash.CONFLICT, true, ticket -> !ticket.hasBeenGranted());
+    private static final Query LEADING = new Query(Clash.CONFLICT, true, ticket -> true);
 
+    final TurnClaims claims = new TurnClaims();
     final SearchRations rations;
 
     /** The tickets whose turns may have come since they were last looked at. Some may have left the front since. */
     private final Deque<Ticket> due = new ArrayDeque<>();
 
+    private int longTurns;
+
     Queues(SearchRations rations) {
         this.rations = rations;
     }
 
-    private static ClaimTable<Seniority> newTable() {
-        return new ClaimTable<>(Seniority::rank, Comparator.<Seniority>naturalOrder());
+    boolean hasLongTurns() {
+        return longTurns > 0;
     }
 
     void join(Ticket ticket) {
-        allClaims.add(ticket.claims(), ticket.seniority);
+        claims.add(ticket);
         takePlace(ticket);
     }
 
     /** Takes a ticket out of the queues, into one of the stages that lie outside them, and returns those who were directly behind it. */
     List<Ticket> leave(Ticket ticket, Ticket.Stage outside) {
-        if (ticket.isInQueues()) {
-            allClaims.remove(ticket.claims(), ticket.seniority);
-        }
         moveTo(outside, ticket);
         if (ticket.ahead != null) {
             ticket.ahead.behind.remove(ticket);
             ticket.ahead = null;
         }
-        List<Ticket> freed = List.copyOf(ticket.behind);
-        ticket.behind.clear();
+        List<Ticket> freed = ticket.behind.takeAll();
         for (Ticket next : freed) {
             next.ahead = null;
             takePlace(next);
@@ -99,8 +95,13 @@ final class Queues {
         return null;
     }
 
-    Ticket ticketOf(ClaimTable.Held<Seniority> held) {
-        return Objects.requireNonNull(held.holder().ticket());
+    /** Returns a ticket with a claim that clashes with one of this one's, or null. */
+    @Nullable
+    Ticket rivalOf(Ticket ticket, Query query, @Nullable Seniority limit) {
+        SearchRations.Search search = rations.begin(ticket.owner());
+        TurnClaims.Rival nearest = claims.nearest(ticket.footprint, query, limit, search);
+        ticket.missedRivals |= search.brokeOff();
+        return nearest == null ? null : nearest.ticket();
     }
 
     private void takePlace(Ticket ticket) {
@@ -114,7 +115,7 @@ final class Queues {
         if (ahead == null) {
             return false;
         }
-        ahead.behind.add(ticket);
+        ahead.behind.add(ticket, 0);
         ticket.ahead = ahead;
         ticket.hasBeenBehind = true;
         moveTo(Ticket.Stage.BEHIND, ticket);
@@ -122,62 +123,38 @@ final class Queues {
     }
 
     private @Nullable Ticket aheadOf(Ticket ticket) {
-        Ticket ahead = nearestOlder(ticket, allClaims, Queues::bothWrite);
+        Ticket ahead = rivalOf(ticket, WRITERS, ticket.seniority);
         if (ahead != null) {
             return ahead;
         }
-        ahead = nearestOlder(ticket, frontClaims, Claim.Mode::conflictsWith);
-        if (ahead == null) {
-            ahead = nearestOlder(ticket, grantedClaims, Claim.Mode::conflictsWith);
+        ahead = rivalOf(ticket, LEADING, ticket.seniority);
+        if (ahead != null && ahead.hasBeenGranted()) {
+            ahead = Objects.requireNonNullElse(rivalOf(ticket, AT_FRONT, ticket.seniority), ahead);
         }
         boolean crowded = ahead != null && ahead.behind.size() >= MAX_ABREAST;
-        return crowded ? nearestOlder(ticket, allClaims, Claim.Mode::conflictsWith) : ahead;
-    }
-
-    private static boolean bothWrite(Claim.Mode own, Claim.Mode other) {
-        return own == Claim.Mode.WRITE && other == Claim.Mode.WRITE;
-    }
-
-    private @Nullable Ticket nearestOlder(
-            Ticket ticket, ClaimTable<Seniority> among, BiPredicate<Claim.Mode, Claim.Mode> clash) {
-        ClaimTable.Held<Seniority> nearest = null;
-        SearchRations.Search search = rations.begin(ticket.owner());
-        for (Claim claim : search.toLookUp(ticket.claims(), among)) {
-            // A claim that no writer would clash with has nothing to look for.
-            if (clash.test(claim.mode(), Claim.Mode.WRITE)) {
-                nearest = among.later(
-                        nearest,
-                        among.findLastBefore(
-                                ticket.seniority, claim, search, other -> clash.test(claim.mode(), other.mode())));
-            }
-        }
-        ticket.missedRivals |= search.brokeOff();
-        return nearest == null ? null : ticketOf(nearest);
+        return crowded ? rivalOf(ticket, ALL, ticket.seniority) : ahead;
     }
 
     private void moveTo(Ticket.Stage stage, Ticket ticket) {
-        if (ticket.stage == Ticket.Stage.AT_FRONT) {
-            frontClaims.remove(ticket.claims(), ticket.seniority);
-        } else if (ticket.stage == Ticket.Stage.GRANTED) {
+        if (ticket.hasBeenGranted()) {
             ticket.olderWaiters.forEach(this::wake);
-            grantedClaims.remove(ticket.claims(), ticket.seniority);
-            if (ticket.request.isLong()) {
-                grantedLongClaims.remove(ticket.claims(), ticket.seniority);
-            }
+            longTurns -= ticket.request.isLong() ? 1 : 0;
         }
+        boolean hasLed = ticket.leads();
         ticket.stage = stage;
+        boolean keepsClaims = ticket.isInQueues() && !ticket.missedRivals;
+        if (hasLed && !(ticket.leads() && keepsClaims)) {
+            claims.endLead(ticket);
+        }
+        if (!keepsClaims) {
+            claims.remove(ticket);
+        } else if (ticket.leads() && !hasLed) {
+            claims.beginLead(ticket);
+        }
         if (ticket.missedRivals && ticket.isInQueues()) {
-            allClaims.remove(ticket.claims(), ticket.seniority);
             ticket.claims = List.of();
         }
-        if (stage == Ticket.Stage.AT_FRONT) {
-            wake(ticket);
-            frontClaims.add(ticket.claims(), ticket.seniority);
-        } else if (stage == Ticket.Stage.GRANTED) {
-            grantedClaims.add(ticket.claims(), ticket.seniority);
-            if (ticket.request.isLong()) {
-                grantedLongClaims.add(ticket.claims(), ticket.seniority);
-            }
-        }
+        longTurns += ticket.hasBeenGranted() && ticket.request.isLong() ? 1 : 0;
+        wake(ticket);
     }
 }

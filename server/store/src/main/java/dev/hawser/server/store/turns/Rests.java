@@ -133,16 +133,16 @@ final class Rests {
         Set<Claim> wanted = new LinkedHashSet<>();
         List<Ticket> quick = new ArrayList<>();
         SearchRations.Search search = queues.rations.begin(holder.owner());
-        for (Claim claim : search.toLookUp(holder.claims(), queues.allClaims)) {
-            queues.allClaims.forEachOverlapping(claim, search, held -> {
-                Ticket waiter = queues.ticketOf(held);
-                if (held.claim().mode().conflictsWith(claim.mode())
-                        && isSlow(holder, leaseOf(waiter))
-                        && heldMicros > leaseOf(waiter)) {
+        for (Claim claim : holder.claims()) {
+            // The test passes none, so that it is shown all.
+            var everyRival = new TurnClaims.Query(Clash.CONFLICT, false, waiter -> {
+                if (isSlow(holder, leaseOf(waiter)) && heldMicros > leaseOf(waiter)) {
                     wanted.add(new Claim(claim.share(), claim.span(), Claim.Mode.WRITE));
                     quick.add(waiter);
                 }
+                return false;
             });
+            queues.claims.nearest(queues.claims.footprintOf(List.of(claim)), everyRival, null, search);
         }
         if (wanted.isEmpty()) {
             return null;

@@ -90,13 +90,17 @@ final class SearchRations {
             return !brokeOff;
         }
 
+        /** Pays for comparing so many claims, and tells whether it could. */
+        boolean takeFor(int claims) {
+            return take(STEPS_PER_CLAIM * claims);
+        }
+
         /** Pays for looking up the claims, and returns them. If the table has grown too large for that, it returns none. */
         List<Claim> toLookUp(List<Claim> claims, ClaimTable<?> table) {
             if (table.isEmpty()) {
                 return List.of();
             }
-            if (take(STEPS_PER_CLAIM * claims.size())
-                    && (claims.size() <= FEW_CLAIMS || Effort.canSearch(table, claims))) {
+            if (takeFor(claims.size()) && (claims.size() <= FEW_CLAIMS || Effort.canSearch(table, claims))) {
                 return claims;
             }
             brokeOff = true;

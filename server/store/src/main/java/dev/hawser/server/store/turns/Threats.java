@@ -3,8 +3,8 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
-import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Obstacle;
+import dev.hawser.server.store.turns.TurnClaims.Query;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where attempts and turns would make each other lose. */
@@ -18,24 +18,23 @@ final class Threats {
     /** Returns the older turn that the attempt must give way to, or null. */
     @Nullable
     Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-        ClaimTable<Seniority> rivals = own != null && own.hasBeenGranted() ? queues.grantedClaims : queues.allClaims;
+        boolean isGranted = own != null && own.hasBeenGranted();
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id(), null);
-        Obstacle spoiled = null;
-        boolean doomed = false;
+        TurnClaims.Footprint footprint = queues.claims.footprintOf(attempt);
         SearchRations.Search search = searchFor(attempt);
-        for (Claim claim : search.toLookUp(Claim.of(attempt), rivals)) {
-            if (spoiled == null && (leavesMarks || claim.mode() != Claim.Mode.READ)) {
-                ClaimTable.Held<Seniority> older =
-                        rivals.findLastBefore(seniority, claim, search, turn -> spoils(claim, leavesMarks, turn));
-                spoiled = older == null ? null : Obstacle.passing(claim.share(), older.keySharedWith(claim));
-            }
-            if (!doomed && claim.mode() == Claim.Mode.READ) {
-                doomed =
-                        rivals.findLastBefore(seniority, claim, search, turn -> turn.mode() != Claim.Mode.READ) != null;
-            }
+        TurnClaims.Rival spoiled =
+                queues.claims.nearest(footprint, among(isGranted, Clash.spoiling(leavesMarks)), seniority, search);
+        if (spoiled == null) {
+            return null;
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.
-        return spoiled != null && doomed ? new Obstacle(spoiled.denial(), false) : spoiled;
+        return queues.claims.nearest(footprint, among(isGranted, Clash.READS_WHAT_IT_WRITES), seniority, search) == null
+                ? Obstacle.passing(spoiled.share(), spoiled.key())
+                : Obstacle.lasting(Denial.Reason.BLOCKED, spoiled.share(), spoiled.key());
+    }
+
+    private static Query among(boolean onlyGranted, Clash clash) {
+        return onlyGranted ? Query.granted(clash, ticket -> true) : Query.all(clash);
     }
 
     /**
@@ -45,18 +44,15 @@ final class Threats {
      */
     @Nullable
     Obstacle longTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-        if (!queues.grantedLongClaims.mayMeet(attempt) || (own != null && own.hasBeenGranted())) {
+        if (!queues.hasLongTurns() || (own != null && own.hasBeenGranted())) {
             return null;
         }
-        SearchRations.Search search = searchFor(attempt);
-        for (Claim claim : search.toLookUp(Claim.of(attempt), queues.grantedLongClaims)) {
-            ClaimTable.Held<Seniority> holder =
-                    queues.grantedLongClaims.find(claim, search, held -> spoils(claim, leavesMarks, held.claim()));
-            if (holder != null) {
-                return Obstacle.lasting(Denial.Reason.BLOCKED, claim.share(), holder.keySharedWith(claim));
-            }
-        }
-        return null;
+        TurnClaims.Rival holder = queues.claims.nearest(
+                queues.claims.footprintOf(attempt),
+                Query.granted(Clash.spoiling(leavesMarks), ticket -> ticket.request.isLong()),
+                null,
+                searchFor(attempt));
+        return holder == null ? null : Obstacle.lasting(Denial.Reason.BLOCKED, holder.share(), holder.key());
     }
 
     /** Turns are only advice, so an attempt that would take too long to compare with them is taken to spoil none. */
@@ -64,14 +60,8 @@ final class Threats {
         return queues.rations.begin(attempt.id().owner());
     }
 
-    /**
-     * Tells whether an attempt's claim could make a turn's holder lose. Without marks, only a write of what the holder
-     * reads can. Holding off more would turn writers that never conflict into losers, who would then hold off the next.
-     */
+    /** See {@link Clash#spoiling}. */
     static boolean spoils(Claim attempt, boolean leavesMarks, Claim turn) {
-        if (leavesMarks) {
-            return attempt.mode().conflictsWith(turn.mode());
-        }
-        return turn.mode() == Claim.Mode.READ && attempt.mode() != Claim.Mode.READ;
+        return Clash.spoiling(leavesMarks).isBetween(attempt, turn);
     }
 }

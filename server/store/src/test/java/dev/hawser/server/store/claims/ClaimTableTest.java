@@ -50,12 +50,14 @@ class ClaimTableTest {
                     found.add(other.holder());
                 }
             });
-            var before = table.findLastBefore(
+            var before = table.findLastRangeBefore(
                     holder,
                     claim,
                     ClaimTable.Allowance.UNLIMITED,
-                    other -> other.mode().conflictsWith(claim.mode()));
+                    other -> other.claim().mode().conflictsWith(claim.mode()));
             assertThat(found).isEqualTo(expected);
+            expected.removeIf(other -> Objects.requireNonNull(model.get(other)).stream()
+                    .noneMatch(theirs -> theirs.span() instanceof KeyRange && clash(claim, theirs)));
             assertThat(before == null ? null : before.holder()).isEqualTo(expected.lower(holder));
         }
     }

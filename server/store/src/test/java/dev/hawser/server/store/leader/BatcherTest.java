@@ -1,6 +1,5 @@
 package dev.hawser.server.store.leader;
 
-import dev.hawser.server.peers.Vote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
@@ -18,6 +17,7 @@ import dev.hawser.server.peers.Author;
 import dev.hawser.server.peers.BundledAttempt;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.leader.Batcher.Haste;

@@ -43,7 +43,9 @@ class RecentWritesTest {
         }
         long snapshot = now - 1_000_000;
 
-        assertThat(random.ints(10_000).filter(hash -> recent.timeOf(hash) > snapshot).count())
+        assertThat(random.ints(10_000)
+                        .filter(hash -> recent.timeOf(hash) > snapshot)
+                        .count())
                 .isLessThan(400);
     }
 }
