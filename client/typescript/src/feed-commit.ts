@@ -3,7 +3,7 @@ import { bytesOfKey, type Key, textOfKey } from './kernel/keys.js';
 import { Reader } from './kernel/reader.js';
 import { narrowed } from './kernel/writer.js';
 import { objectAfter, readChange } from './kernel/writes.js';
-import { KEY_CODECS, keyTypeOf, Kind, ListPart, splitKey, type Tuple } from './values/collection-keys.js';
+import { KEY_CODECS, keyTypeOf, Kind, LEASE_NOTES, ListPart, splitKey, type Tuple } from './values/collection-keys.js';
 import { decodeAt } from './values/objects.js';
 import { layoutOf, type Shape } from './values/shape.js';
 import { revived, Uuid } from './values/types.js';
@@ -46,8 +46,11 @@ export interface FeedChange {
   after<V = unknown>(shape?: Shape<V>): V | undefined;
 }
 
-/** The maps in which Java's library and the import keep notes that no application has asked for. */
-const NOTES = ['$keys', '$imports'];
+/** The maps in which Hawser keeps notes that no application has asked for. */
+const NOTES = ['$keys', '$imports', LEASE_NOTES];
+
+/** Among the names of collections, this stands for all but those. */
+export const ALL_COLLECTIONS = '*';
 
 interface Objects {
   readonly share: string;
@@ -105,13 +108,15 @@ export class RecordedCommit {
     }
   }
 
-  finish(): FeedCommit {
+  finish(collections: readonly string[]): FeedCommit {
+    const isShown = ({ collection }: FeedChange) =>
+      collections.includes(collection) || (collections.includes(ALL_COLLECTIONS) && !NOTES.includes(collection));
     return {
       id: formatId(idOf(this.place)),
       time: timeOf(this.place),
       ...this.#stamp!,
       position: `${this.cluster}-${this.place}`,
-      changes: [...this.#objects.values()].flatMap((objects) => toChange(objects) ?? []),
+      changes: [...this.#objects.values()].flatMap((objects) => toChange(objects) ?? []).filter(isShown),
       deletedShares: this.#deletedShares,
     };
   }
@@ -120,7 +125,7 @@ export class RecordedCommit {
 function toChange({ share, stored, before, after }: Objects): FeedChange | undefined {
   const parts = splitKey(stored);
   const entry = parts && entryOf(parts.kind, parts.rest);
-  if (!entry || (!before && !after) || NOTES.includes(parts.name)) return undefined;
+  if (!entry || (!before && !after)) return undefined;
   const decode = (object: Uint8Array | undefined, shape: unknown): unknown => {
     if (entry.kind === 'counter') return narrowed(countIn(object));
     if (!object) return undefined;

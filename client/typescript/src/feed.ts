@@ -1,6 +1,6 @@
 import type { Requests } from './connection/requests.js';
 import { NotRetainedError } from './errors.js';
-import { type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
+import { ALL_COLLECTIONS, type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
 import { Snapshot } from './view/snapshot.js';
 import { covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
 import type { ConsumerEntry } from './wire/messages.js';
@@ -76,6 +76,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
   #unfinished: RecordedCommit | undefined;
   #pageBytes = LEAST_PAGE_BYTES;
   #isReading = false;
+  #collections: readonly string[];
 
   /** @internal */
   constructor(
@@ -86,6 +87,7 @@ export class Feed implements AsyncIterable<FeedBatch> {
     search: Search = {},
   ) {
     this.#search = search;
+    this.#collections = [search.collection?.length ? search.collection : ALL_COLLECTIONS];
     this.#origin = origin;
     this.#requests = requests;
     this.#deadlineMs = deadlineMs;
@@ -94,6 +96,17 @@ export class Feed implements AsyncIterable<FeedBatch> {
     this.#presentAtOpening = opened.time;
     this.#received = this.#consumer.position;
     this.#delivered = this.#received.commit;
+  }
+
+  /**
+   * Shows only the changes to the collections of these names from now on, and leaves out the commits that have none and delete no share.
+   * `'*'` stands for all of the applications' collections, which is the default. Hawser's own, such as `$leases`, must be named.
+   */
+  only(...collections: string[]): this {
+    if (collections.length === 0 || collections.some((name) => typeof name !== 'string' || !/^[^/]{1,100}$/.test(name)))
+      throw new TypeError("Give the names of one or more collections, or '*' for all, each as an argument.");
+    this.#collections = collections;
+    return this;
   }
 
   /** The position after the last batch. */
@@ -215,6 +228,11 @@ export class Feed implements AsyncIterable<FeedBatch> {
     this.#unfinished = isWithinCommit && commits.at(-1)?.place === through.commit ? commits.pop() : undefined;
     this.#received = through;
     this.#delivered = isWithinCommit ? (commits.at(-1)?.place ?? this.#delivered) : through.commit;
-    return commits.map((commit) => commit.finish());
+    return commits
+      .map((commit) => commit.finish(this.#collections))
+      .filter(
+        ({ changes, deletedShares }) =>
+          this.#collections.includes(ALL_COLLECTIONS) || changes.length + deletedShares.length > 0,
+      );
   }
 }

@@ -67,6 +67,23 @@ test('a consumer gets whole commits with their values, and resumes where it has 
   await expect(billing.feed('billing', 'fed/*')).rejects.toThrow("--create billing 'fed/*'");
 });
 
+test('a consumer gets the collections that it names, and the notes of leases only then', async () => {
+  const hawser = await cluster.connect();
+  const share = await hawser.create('named');
+  const crane = hawser.lease(share.map<string>('cranes'), 'QC1', { ttlMs: 60_000 });
+  await hawser.transact((tx) => crane.acquire(tx, 'mine'));
+  await hawser.transact((tx) => share.counter('moves').add(tx, 1));
+  const collectionsIn = async (feed: Feed) =>
+    (await untilNow(feed)).map(({ changes }) => changes.map(({ collection }) => collection).sort());
+
+  expect(await collectionsIn(await hawser.createFeed('naming', 'named'))).toEqual([['cranes'], ['moves']]);
+  expect(await collectionsIn((await hawser.feed('naming', 'named')).only('moves'))).toEqual([['moves']]);
+  expect(await collectionsIn((await hawser.feed('naming', 'named')).only('*', '$leases'))).toEqual([
+    ['$leases', 'cranes'],
+    ['moves'],
+  ]);
+});
+
 test('a commit that fills several pages comes whole', async () => {
   const hawser = await cluster.connect();
   const blobs = (await hawser.create('large-fed')).map<string>('blobs');

@@ -115,6 +115,32 @@ class ChangesTest {
     }
 
     @Test
+    void onlyTheNamedCollectionsComeAlsoOfALargeCommit() throws Exception {
+        var share = writer.create("named");
+        writer.run(tx -> share.counter("moves").add(tx, 1));
+        writer.run(tx -> {
+            for (int key = 0; key < 30; key++) {
+                share.map("photos", String.class).put(tx, "P" + key, "x".repeat(100_000));
+            }
+            share.map("slots", String.class).put(tx, "A-1", "box");
+        });
+        writer.createFeed("named", "named");
+
+        try (Stream<String> events = get("feed?consumer=named&pattern=named&collections=slots/cranes")
+                .body()) {
+            assertThat(events.filter(line -> line.startsWith("data:"))
+                            .findFirst()
+                            .orElseThrow())
+                    .contains("A-1")
+                    .doesNotContain("photos");
+        }
+        assertThat(changes("named", "named", "--collection", "slots").succeeded())
+                .hasLineCount(1)
+                .contains("A-1")
+                .doesNotContain("photos");
+    }
+
+    @Test
     void aPositionThatIsRefusedCreatesNoConsumer() throws Exception {
         String ofAnotherCluster = "0".repeat(16) + "-" + "0".repeat(64);
         for (String position : List.of("soon", ofAnotherCluster)) {

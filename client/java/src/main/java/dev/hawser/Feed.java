@@ -28,6 +28,14 @@ public interface Feed {
     }
 
     /**
+     * Shows only the changes to the collections of these names from now on, and leaves out the commits that have none and delete no share.
+     * {@code "*"} stands for all of the applications' collections, which is the default. Hawser's own, such as {@code $leases}, must be named.
+     *
+     * @return this feed
+     */
+    Feed only(String... collections);
+
+    /**
      * Waits for the next commits. If there are none for about a second, it returns an empty batch, whose position should be kept like
      * any other, or a consumer of quiet shares would fall behind the retention. After a failure the feed is where it was.
      *

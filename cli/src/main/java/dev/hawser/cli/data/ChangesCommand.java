@@ -5,9 +5,14 @@ import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.Hawser;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.backup.BackedUpHistory;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.StandardOutput;
+import dev.hawser.client.feed.NamedCollections;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,7 @@ import picocli.CommandLine.Parameters;
         })
 public final class ChangesCommand extends PrintingCommand {
     private static final long ACKNOWLEDGE_EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int COMMITS_PER_CHECK = 1_000;
 
     @Mixin
     private final ConnectOptions cluster = new ConnectOptions();
@@ -40,10 +46,21 @@ public final class ChangesCommand extends PrintingCommand {
 
     @Option(
             names = "--consumer",
-            required = true,
             paramLabel = "NAME",
-            description = "The name under which the cluster keeps the position.")
+            description = "The name under which the cluster keeps the position. It is needed unless --from is given.")
     private @Nullable String consumer;
+
+    @Option(
+            names = "--from",
+            paramLabel = "FOLDER",
+            description = "Read a continuous backup, and no cluster. It ends where a restore would.")
+    private @Nullable Path backup;
+
+    @Option(
+            names = "--collection",
+            paramLabel = "NAME",
+            description = "Print only the changes to this collection. It may be repeated.")
+    private List<String> collections = new ArrayList<>();
 
     @Option(names = "--until-now", description = "End once all that was committed before the start has been printed.")
     private boolean untilNow;
@@ -60,6 +77,8 @@ public final class ChangesCommand extends PrintingCommand {
     @Mixin
     private final ValueFormat format = new ValueFormat();
 
+    private long read;
+
     @Override
     public Integer call() {
         if (fromNow) {
@@ -67,8 +86,16 @@ public final class ChangesCommand extends PrintingCommand {
                     "Leave out --from-now, and create the consumer once, with: hawser consumers --create %s '%s' --from-now"
                             .formatted(consumer, pattern));
         }
+        if ((consumer == null) == (backup == null)) {
+            throw new IllegalArgumentException("Give either --consumer, or --from with a backup's folder.");
+        }
+        List<String> named = collections.isEmpty() ? List.of("*") : collections;
+        if (backup != null) {
+            return printFrom(backup, new NamedCollections(named));
+        }
         try (Hawser hawser = cluster.connect()) {
-            Feed feed = hawser.feed(Objects.requireNonNull(consumer), Objects.requireNonNull(pattern));
+            Feed feed = hawser.feed(Objects.requireNonNull(consumer), Objects.requireNonNull(pattern))
+                    .only(named.toArray(String[]::new));
             if (after != null) {
                 feed.seek(after);
             }
@@ -95,6 +122,24 @@ public final class ChangesCommand extends PrintingCommand {
                 }
             }
         }
+    }
+
+    private int printFrom(Path folder, NamedCollections shown) {
+        if (out() instanceof StandardOutput output && output.isFile()) {
+            output.beginOnAFreshLine();
+        }
+        new BackedUpHistory(folder, Objects.requireNonNull(pattern)).readAfter(after, commit -> {
+            shown.narrow(commit);
+            if (!shown.skips(commit)) {
+                out().print(format.commits().lineOf(commit));
+            }
+            // The check flushes.
+            return ++read % COMMITS_PER_CHECK != 0 || !out().checkError();
+        });
+        if (out() instanceof StandardOutput output && output.isFile()) {
+            output.sync();
+        }
+        return 0;
     }
 
     private int print(Feed feed, boolean acknowledges) {

@@ -4,6 +4,7 @@ import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
+import dev.hawser.cli.backup.BackedUpHistory;
 import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
@@ -11,8 +12,10 @@ import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.client.feed.HistorySearch;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,6 +64,9 @@ public final class HistoryCommand extends PrintingCommand {
                     "Do not fail if --until is a cluster time in the span from which a recovery may have lost commits.")
     private boolean surviving;
 
+    @Option(names = "--from", paramLabel = "FOLDER", description = "Read a continuous backup, and no cluster.")
+    private @Nullable Path backup;
+
     @Option(names = "--json", description = "Print a line of JSON for each commit, as 'hawser changes' does.")
     private boolean json;
 
@@ -69,14 +75,25 @@ public final class HistoryCommand extends PrintingCommand {
 
     @Override
     public Integer call() {
+        var query = new HistoryQuery(
+                Objects.requireNonNull(pattern),
+                collection,
+                key,
+                since == null ? null : since.timeOfDay(),
+                until == null ? null : until.timeOfDay());
+        if (backup != null) {
+            Predicate<FeedCommit> matches = HistorySearch.narrowingTo(query);
+            new BackedUpHistory(backup, query.pattern()).readSpan(since, until, commit -> {
+                if (!matches.test(commit)) {
+                    return true;
+                }
+                print(commit);
+                return !out().checkError();
+            });
+            return 0;
+        }
         try (Hawser hawser = cluster.connect()) {
             Feeds feeds = ((HawserClient) hawser).feeds();
-            var query = new HistoryQuery(
-                    Objects.requireNonNull(pattern),
-                    collection,
-                    key,
-                    since == null ? null : since.timeOfDay(),
-                    until == null ? null : until.timeOfDay());
             Iterator<FeedCommit> commits = HistorySearch.run(
                             feeds,
                             query,

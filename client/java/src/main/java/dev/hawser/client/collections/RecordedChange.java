@@ -3,7 +3,6 @@ package dev.hawser.client.collections;
 import dev.hawser.FeedChange;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ObjectMapper;
-import dev.hawser.client.raw.Notes;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
@@ -32,10 +31,9 @@ public record RecordedChange(
         return new RecordedChange(share, owner, stored, was, later.is, keyNotes);
     }
 
-    /** An object may have come and gone within the commit, or be one of Hawser's own notes. And a list keeps its order twice, of which one side is enough. */
+    /** An object may have come and gone within the commit. And a list keeps its order twice, of which one side is enough. */
     public boolean saysNothing() {
         return (was == null && is == null)
-                || Notes.areIn(owner.name())
                 || (owner.kind() == CollectionKind.LIST
                         && new ListOrder(owner.prefix()).positions().contains(stored));
     }

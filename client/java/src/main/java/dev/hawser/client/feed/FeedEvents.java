@@ -24,7 +24,9 @@ public final class FeedEvents {
         FeedBatch batch = feed.take(reply);
         for (FeedCommit commit : batch.commits()) {
             if (large == null) {
-                out.append(startOf(commit)).append(json.lineOf(commit)).append('\n');
+                if (!feed.shown().skips(commit)) {
+                    out.append(startOf(commit)).append(json.lineOf(commit)).append('\n');
+                }
                 continue;
             }
             large.take((RecordedCommit) commit, out);

@@ -52,6 +52,8 @@ public final class FeedReader implements Feed {
 
     private String key = "";
 
+    private NamedCollections shown = NamedCollections.DEFAULT;
+
     FeedReader(Feeds feeds, ToProcess.Consumers opened) {
         this.feeds = feeds;
         keyNotes = new KeyNotes(feeds);
@@ -60,6 +62,19 @@ public final class FeedReader implements Feed {
         presentAtOpening = opened.time();
         delivered = consumer.position();
         received = delivered;
+    }
+
+    @Override
+    public FeedReader only(String... collections) {
+        shown = new NamedCollections(List.of(collections));
+        if (unfinished != null) {
+            shown.narrow(unfinished);
+        }
+        return this;
+    }
+
+    NamedCollections shown() {
+        return shown;
     }
 
     FeedReader searchingFor(String collection, String key) {
@@ -80,7 +95,13 @@ public final class FeedReader implements Feed {
             if (reply instanceof ToProcess.FeedPage found) {
                 keyNotes.fetchFor(found.page());
             }
-            FeedBatch batch = take(reply);
+            FeedBatch all = take(reply);
+            var batch = new FeedBatch(
+                    all.commits().stream()
+                            .filter(commit -> !shown.skips(commit))
+                            .toList(),
+                    all.position(),
+                    all.isCaughtUp());
             if (!received.isEndOfTime()) {
                 // The page was full. The next one travels while the application works on this.
                 var unused = askForPage(pageBytes);
@@ -134,6 +155,7 @@ public final class FeedReader implements Feed {
             }
             if (unfinished == null) {
                 unfinished = new RecordedCommit(positions, record);
+                shown.narrow(unfinished);
             }
             unfinished.add(record, page.names());
         }

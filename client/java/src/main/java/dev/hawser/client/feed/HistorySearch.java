@@ -7,6 +7,7 @@ import dev.hawser.FeedChange;
 import dev.hawser.FeedCommit;
 import dev.hawser.HistoryQuery;
 import dev.hawser.client.collections.RecordedChange;
+import dev.hawser.client.raw.Notes;
 import dev.hawser.kernel.history.ConsumerEntry;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.keys.Key;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +63,6 @@ public final class HistorySearch {
                 .searchingFor(
                         sendable(query.collection()),
                         sendable(query.key() == null ? null : RecordedChange.textHolding(query.key())));
-        Set<String> sharesWithMatches = new HashSet<>(List.of(query.pattern()));
         return Stream.iterate(
                         Optional.of(feed.next()),
                         Optional::isPresent,
@@ -72,14 +73,21 @@ public final class HistorySearch {
                 .filter(commit -> from == null
                         || commit.time() > from.time()
                         || commit.timeOfDay().isAfter(since))
-                .<FeedCommit>map(commit -> ((RecordedCommit) commit).showingOnly(change -> matches(change, query)))
-                .filter(commit -> {
-                    List<FeedChange> changes = commit.changes();
-                    changes.forEach(change -> sharesWithMatches.add(change.share()));
-                    return !changes.isEmpty()
-                            || commit.deletedShares().stream()
-                                    .anyMatch(share -> query.key() == null || sharesWithMatches.contains(share));
-                });
+                .filter(narrowingTo(query));
+    }
+
+    /** Returns a filter for the commits in their order, which also hides the changes that do not match. It ignores the query's span. */
+    public static Predicate<FeedCommit> narrowingTo(HistoryQuery query) {
+        Set<String> sharesWithMatches = new HashSet<>(List.of(query.pattern()));
+        return commit -> {
+            List<FeedChange> changes = ((RecordedCommit) commit)
+                    .showingOnly(change -> matches(change, query))
+                    .changes();
+            changes.forEach(change -> sharesWithMatches.add(change.share()));
+            return !changes.isEmpty()
+                    || commit.deletedShares().stream()
+                            .anyMatch(share -> query.key() == null || sharesWithMatches.contains(share));
+        };
     }
 
     /** A text that no key could have is left to the comparison here. */
@@ -99,7 +107,9 @@ public final class HistorySearch {
 
     private static boolean matches(RecordedChange change, HistoryQuery query) {
         Object key = query.key();
-        return (query.collection() == null || change.collection().equals(query.collection()))
+        return (query.collection() == null
+                        ? !Notes.areIn(change.collection())
+                        : change.collection().equals(query.collection()))
                 && (key == null || change.hasKey(key));
     }
 }

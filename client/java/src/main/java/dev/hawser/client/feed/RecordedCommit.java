@@ -5,6 +5,7 @@ import dev.hawser.FeedCommit;
 import dev.hawser.TransactionId;
 import dev.hawser.client.collections.RecordedChange;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.Notes;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
@@ -39,7 +40,7 @@ final class RecordedCommit implements FeedCommit {
     private final HistoryRecord first;
     private final List<Part> parts = new ArrayList<>(1);
     private final Map<Integer, Pages> keyNotes = new HashMap<>(0);
-    private Predicate<RecordedChange> isShown = change -> true;
+    private Predicate<RecordedChange> isShown = change -> !Notes.areIn(change.collection());
 
     RecordedCommit(Positions positions, HistoryRecord first) {
         this.positions = positions;
@@ -72,6 +73,7 @@ final class RecordedCommit implements FeedCommit {
         for (Part part : parts) {
             var single = new RecordedCommit(positions, part.record);
             single.parts.add(part);
+            single.isShown = isShown;
             records.add(single);
         }
         parts.clear();

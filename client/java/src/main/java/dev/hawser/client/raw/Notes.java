@@ -7,10 +7,12 @@ public final class Notes {
     public static final String OF_KEYS = CollectionKey.KEY_NOTES;
     public static final String OF_IMPORTS = "$imports";
 
+    public static final String OF_LEASES = "$leases";
+
     private Notes() {}
 
-    /** No application has asked for these entries, so a consumer that reads every change as one of its own types must not be given them. */
+    /** No application has asked for these entries, so a consumer that reads every change as one of its own types is given them only if it names them. */
     public static boolean areIn(String collection) {
-        return collection.equals(OF_KEYS) || collection.equals(OF_IMPORTS);
+        return collection.equals(OF_KEYS) || collection.equals(OF_IMPORTS) || collection.equals(OF_LEASES);
     }
 }

@@ -73,15 +73,13 @@ class CookbookTest {
 
         hawser.createFeed("billing", "yard/*");
 
-        Feed feed = hawser.feed("billing", "yard/*");
+        Feed feed = hawser.feed("billing", "yard/*").only("slots");
         FeedBatch batch;
         do {
             batch = feed.next();
             for (FeedCommit commit : batch.commits()) {
                 for (FeedChange change : commit.changes()) {
-                    if (change.collection().equals("slots")) {
-                        bill(change.key(), change.before(Container.class), change.after(Container.class));
-                    }
+                    bill(change.key(), change.before(Container.class), change.after(Container.class));
                 }
             }
             feed.acknowledge(batch.position());

@@ -57,7 +57,8 @@ class GuideTest {
                 "YardTest",
                 "ReadmeTest",
                 "ObjectsTest",
-                "CookbookTest")) {
+                "CookbookTest",
+                "WorkersTest")) {
             code.append(Files.readString(SAMPLES.resolve(name + ".java")).replaceAll("\\s", ""));
         }
         List<String> samples = Pattern.compile("```java\\R(.*?)```", Pattern.DOTALL)

@@ -9,6 +9,7 @@ import dev.hawser.FeedChange;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
 import dev.hawser.MappingException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,26 @@ class NotesInFeedsTest extends TwoProcesses {
         assertThat(changesIn(us.createFeed("billing", yard.name())))
                 .extracting(change -> change.after(Box.class))
                 .containsExactly(box, box);
+    }
+
+    @Test
+    void aConsumerGetsTheCollectionsThatItNamesAndNotesOnlyThen() throws Exception {
+        var lease = us.lease(yard.map("cranes", String.class), "QC1", Duration.ofMinutes(1));
+        us.run(tx -> lease.acquire(tx, "mine"));
+        us.run(tx -> yard.counter("moves").add(tx, 1));
+        Feed feed = us.createFeed("naming", yard.name());
+
+        assertThat(changesIn(feed)).map(FeedChange::collection).containsExactly("cranes", "moves");
+        assertThat(changesIn(us.feed("naming", yard.name()).only("*", "$leases")))
+                .map(FeedChange::collection)
+                .containsExactlyInAnyOrder("cranes", "$leases", "moves");
+        assertThat(us.feed("naming", yard.name()).only("moves").next().commits())
+                .hasSize(1);
+        assertThat(us.history(HistoryQuery.of(yard.name())).flatMap(commit -> commit.changes().stream()))
+                .hasSize(2);
+        assertThat(us.history(HistoryQuery.of(yard.name()).collection("$leases")))
+                .hasSize(1);
+        assertThatThrownBy(() -> feed.only("yard/slots")).isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test

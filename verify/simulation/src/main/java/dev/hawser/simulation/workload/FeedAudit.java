@@ -181,7 +181,7 @@ public final class FeedAudit {
                                         ? reached
                                         : dice.pick(List.copyOf(byPosition.keySet())));
                     }
-                    read(run, feed);
+                    read(run, feed.only("*", "$leases"));
                 });
     }
 

@@ -69,9 +69,11 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
     /** Once the stream has begun, it is the whole answer, and so the future never completes. */
     private CompletableFuture<Answer> follow(Arguments query, @Nullable String lastEventId) {
         TypedJson.require(!query.has("start"), "give \"start\" to POST /v1/consumers, which creates a consumer");
-        query.only("consumer", "pattern", "after");
+        query.only("consumer", "pattern", "after", "collections");
         String after = lastEventId == null && query.has("after") ? query.text("after") : lastEventId;
         return open(query).thenCompose(feed -> {
+            // No collection's name has a slash.
+            feed.only(query.text("collections", "*").split("/", -1));
             if (after != null) {
                 feed.seek(after);
             }

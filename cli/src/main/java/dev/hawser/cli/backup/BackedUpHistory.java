@@ -1,0 +1,152 @@
+package dev.hawser.cli.backup;
+
+import dev.hawser.FeedCommit;
+import dev.hawser.cli.common.TimeOption;
+import dev.hawser.client.backup.Increment;
+import dev.hawser.client.feed.StoredCommits;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.server.directory.NamePatterns;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the commits to the shares of a pattern from a continuous backup, with no cluster. It ends where a restore would, and leaves none out
+ * in silence. A reader returns false to stop.
+ */
+public record BackedUpHistory(Path path, String pattern) {
+    /** Reads what follows one of the cluster's positions, or without one all. */
+    public void readAfter(@Nullable String position, Predicate<FeedCommit> reader) {
+        try {
+            BackupFolder folder = open();
+            Manifest first = folder.manifest(folder.bases().first());
+            HistoryPosition after = position == null
+                    ? HistoryPosition.after(first.time())
+                    : StoredCommits.parse(first.history(), position);
+            int base = position == null
+                    ? folder.bases().first()
+                    : lastBase(folder, manifest -> manifest.time() <= after.wholeTime());
+            read(folder, base, after, increment -> false, reader);
+        } catch (IOException failure) {
+            throw unreadable(failure);
+        }
+    }
+
+    /** Reads the commits of a span. Times of day go by the commits' stamps. */
+    public void readSpan(@Nullable TimeOption since, @Nullable TimeOption until, Predicate<FeedCommit> reader) {
+        try {
+            BackupFolder folder = open();
+            int base = since == null
+                    ? folder.bases().first()
+                    : lastBase(folder, manifest -> isBy(since, manifest.time(), manifest.takenAt()));
+            if (since == null && until != null) {
+                // This fails if the span ends before the folder begins.
+                var unused = lastBase(folder, manifest -> isBy(until, manifest.time(), manifest.takenAt()));
+            }
+            read(
+                    folder,
+                    base,
+                    HistoryPosition.after(folder.manifest(base).time()),
+                    increment -> until != null && reaches(increment, until),
+                    commit -> (since != null && isBy(since, commit.time(), commit.timeOfDay()))
+                            || (until != null && !isBy(until, commit.time(), commit.timeOfDay()))
+                            || reader.test(commit));
+        } catch (IOException failure) {
+            throw unreadable(failure);
+        }
+    }
+
+    private static boolean isBy(TimeOption moment, long time, Instant timeOfDay) {
+        Instant limit = moment.timeOfDay();
+        return limit == null ? time <= moment.clusterTime() : !timeOfDay.isAfter(limit);
+    }
+
+    private static boolean reaches(Increment increment, TimeOption moment) {
+        Instant limit = moment.timeOfDay();
+        return limit == null
+                ? increment.through().wholeTime() >= moment.clusterTime()
+                : !Instant.EPOCH
+                        .plus(increment.wholeAtMicros(), ChronoUnit.MICROS)
+                        .isBefore(limit);
+    }
+
+    private void read(
+            BackupFolder folder,
+            int base,
+            HistoryPosition after,
+            Predicate<Increment> isLast,
+            Predicate<FeedCommit> reader)
+            throws IOException {
+        Manifest manifest = folder.manifest(base);
+        var commits = new StoredCommits(
+                manifest.history(), manifest.time(), after, share -> NamePatterns.matches(pattern, share));
+        var isOver = new AtomicBoolean();
+        BackupFolder.End end = folder.readOn(base, next -> {
+            List<FeedCommit> whole = commits.take(next.increment());
+            if (commits.wholeTime() >= after.time()) {
+                requireAgreement(commits);
+            }
+            isOver.set(!whole.stream().allMatch(reader) || isLast.test(next.increment()));
+            return !isOver.get();
+        });
+        if (isOver.get()) {
+            return;
+        }
+        Integer afterGap = folder.bases().higher(end.base());
+        if (afterGap != null || end.fault() != null) {
+            throw new IllegalStateException("%s lacks the commits after cluster time %d%s.%s"
+                    .formatted(
+                            path,
+                            commits.wholeTime(),
+                            end.fault() == null ? "" : ", because " + end.fault(),
+                            afterGap == null
+                                    ? ""
+                                    : " To accept the gap, go on after " + startOf(folder, afterGap) + "."));
+        }
+        requireAgreement(commits);
+    }
+
+    private void requireAgreement(StoredCommits commits) {
+        if (!commits.agreesWithStart()) {
+            throw new IllegalStateException(
+                    ("The position follows a commit that %s lacks, so its consumer has handled commits that a restore does not bring back."
+                                    + " Undo those after cluster time %d, or copy the shares afresh.")
+                            .formatted(path, commits.lastTimeBeforeStart()));
+        }
+    }
+
+    private int lastBase(BackupFolder folder, Predicate<Manifest> isEarlyEnough) throws IOException {
+        for (int base : folder.bases().descendingSet()) {
+            if (isEarlyEnough.test(folder.manifest(base))) {
+                return base;
+            }
+        }
+        throw new IllegalStateException("%s does not reach back so far. It begins after %s."
+                .formatted(path, startOf(folder, folder.bases().first())));
+    }
+
+    private static String startOf(BackupFolder folder, int base) throws IOException {
+        Manifest manifest = folder.manifest(base);
+        return "position %s, at %s"
+                .formatted(StoredCommits.positionAfter(manifest.history(), manifest.time()), manifest.takenAt());
+    }
+
+    private BackupFolder open() throws IOException {
+        var folder = new BackupFolder(path);
+        if (!Files.isDirectory(path) || folder.bases().isEmpty()) {
+            throw new IllegalArgumentException(
+                    path + " holds no continuous backup. 'hawser backup --follow' makes one.");
+        }
+        return folder;
+    }
+
+    private IllegalStateException unreadable(IOException failure) {
+        return new IllegalStateException("Cannot read " + path + ": " + failure.getMessage(), failure);
+    }
+}
