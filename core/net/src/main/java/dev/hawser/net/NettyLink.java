@@ -67,7 +67,10 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     public void startSending() {
         if (channel != null) {
             Sockets.resendAfter(channel, RESEND_MICROS);
-            Sockets.spareAcks(channel, RESEND_MICROS);
+            // A gateway sends far more packets than it gets, and those carry its acknowledgements.
+            if (channel.parent() == null) {
+                Sockets.spareAcks(channel, RESEND_MICROS);
+            }
             outbox.sendTo(channel);
         }
     }

@@ -75,11 +75,11 @@ class NettyLinkTest {
         Link link = dial("127.0.0.1:" + gateway.getLocalPort());
         var written = new Random(1);
         var expected = new Random(1);
-        byte[] lent = new byte[70_000];
+        byte[] lent = new byte[300_000];
         try (Socket socket = gateway.accept()) {
             var in = new DataInputStream(socket.getInputStream());
             in.skipNBytes(4);
-            for (int length : new int[] {4_001, 65_532, 65_533, 30_000}) {
+            for (int length : new int[] {4_001, 65_532, 65_533, 30_000, 131_068, 200_000, 290_000}) {
                 int count = onLoop(() -> {
                     int sent = 0;
                     for (; !link.isCongested(); sent++) {

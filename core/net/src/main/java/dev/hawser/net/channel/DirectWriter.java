@@ -1,6 +1,5 @@
 package dev.hawser.net.channel;
 
-import dev.hawser.kernel.bytes.Slice;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.ChannelOutboundInvoker;
@@ -58,16 +57,6 @@ final class DirectWriter {
 
     boolean channelMayHoldBytes() {
         return channelMayHoldBytes;
-    }
-
-    /** Takes a message that fits into a chunk, unless earlier bytes are waiting, and tells whether it did. */
-    boolean tryWrite(Slice message) {
-        boolean isClear = isClear();
-        if (isClear) {
-            begin().putInt(message.length()).put(message.array(), message.offset(), message.length());
-            write();
-        }
-        return isClear;
     }
 
     /** Tells whether it may be written to now. */
