@@ -44,7 +44,7 @@ final class Frame {
     private final Deque<Turnover.Version> versions;
 
     /** Where the process stands in each share once it has the sections that have been made, unless it has been told. */
-    private final Map<Integer, ToProcess.Progress> untoldPoints = new LinkedHashMap<>();
+    private Map<Integer, ToProcess.Progress> untoldPoints = Map.of();
 
     private long bytesSincePoint;
     private long oldestView;
@@ -93,7 +93,7 @@ final class Frame {
                         NetChangePiece.since(oldView, source.share(), window.base(), window.fromBaseThrough(view)),
                         window);
             } else {
-                frame.addTail(source.share(), window.tail().through(view).after(oldView), window, counts);
+                frame.addTail(source.share(), window.tail().between(oldView, view), window, counts);
             }
         }
         return frame;
@@ -208,6 +208,7 @@ final class Frame {
         if (piece.isDone()
                 || untoldPoints.containsKey(piece.share())
                 || bytesSincePoint >= (long) BYTES_PER_POINT_BYTE * point.encodedBytes()) {
+            untoldPoints = untoldPoints.isEmpty() ? new LinkedHashMap<>() : untoldPoints;
             untoldPoints.put(piece.share(), new ToProcess.Progress(piece.keysLeft(), point));
             bytesSincePoint = 0;
         }

@@ -12,8 +12,8 @@ final class TailPiece implements Piece {
 
     private final int share;
     private final Counts counts;
-    private final byte[] encoded;
     private Entries rest;
+    private boolean isSent;
     private boolean triedFolding;
     private @Nullable FoldedChanges folding;
     private @Nullable Piece netChange;
@@ -21,7 +21,6 @@ final class TailPiece implements Piece {
     TailPiece(int share, Entries entries, Counts counts) {
         this.share = share;
         this.rest = entries;
-        encoded = entries.encoded().array();
         this.counts = counts;
     }
 
@@ -56,7 +55,8 @@ final class TailPiece implements Piece {
             return netChange.next(room);
         }
         Entries head = rest.head(room.bytes);
-        rest = rest.skip(head.count());
+        isSent = head.count() == rest.count();
+        rest = isSent ? rest : rest.skip(head.count());
         return new Section(share, Section.Kind.ENTRIES, head.encoded());
     }
 
@@ -69,7 +69,7 @@ final class TailPiece implements Piece {
 
     @Override
     public boolean shares(Section section) {
-        return section.data().array() == encoded;
+        return rest.sharesArrayWith(section.data());
     }
 
     @Override
@@ -79,7 +79,7 @@ final class TailPiece implements Piece {
 
     @Override
     public boolean isDone() {
-        return netChange != null ? netChange.isDone() : rest.isEmpty();
+        return netChange != null ? netChange.isDone() : isSent;
     }
 
     @Override

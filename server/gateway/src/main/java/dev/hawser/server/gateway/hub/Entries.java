@@ -38,6 +38,11 @@ public final class Entries {
         return offsetOf(to) - offsetOf(from);
     }
 
+    /** Tells whether the bytes lie in its array. */
+    public boolean sharesArrayWith(Slice slice) {
+        return slice.array() == bytes;
+    }
+
     public Slice encoded() {
         return new Slice(bytes, offsetOf(from), byteCount());
     }
@@ -50,6 +55,12 @@ public final class Entries {
     /** Returns the entries at or below the time. */
     public Entries through(long time) {
         return cut(from, firstAbove(time));
+    }
+
+    /** Returns the entries above one time, and at or below another. */
+    public Entries between(long after, long through) {
+        int end = firstAbove(through);
+        return cut(Math.min(firstAbove(after), end), end);
     }
 
     /** Returns as many of the first entries as fit the size, and at least one. There must be one. */

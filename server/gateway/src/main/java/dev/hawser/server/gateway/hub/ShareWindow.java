@@ -24,6 +24,6 @@ public record ShareWindow(
 
     /** Returns the entries that bring the base up to a view. */
     public Entries fromBaseThrough(long view) {
-        return tail.through(view).after(baseTime);
+        return tail.between(baseTime, view);
     }
 }

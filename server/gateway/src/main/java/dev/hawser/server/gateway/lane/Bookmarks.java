@@ -189,7 +189,7 @@ public final class Bookmarks {
 
     /** Tells the process how far the hub has got. It is called after copies have been read, and before the process can use them. */
     public void tell() {
-        List<SignedBookmark> news = new ArrayList<>();
+        List<SignedBookmark> news = new ArrayList<>(1);
         for (Track track : tracks.values()) {
             Bookmark fed = track.fed();
             if (track.isUsed && !fed.isNone() && fed.index() > track.seen.index() && !track.isPending(fed)) {
