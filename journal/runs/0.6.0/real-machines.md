@@ -211,3 +211,9 @@ In order of what they might give:
 ### The question
 
 The leader's thread, the stores' objects, the lane and the client are to be redesigned. Which frames, the kernel's among them, take their time on small machines? And if the leader had slack, as it has at half of the rates, what would a failover still cost?
+
+## The sixth visit
+
+### The question
+
+Stores keep larger pages and pace their checkpoints, stale attempts are denied from their bytes, and an idle client loop runs bodies itself. Does the port now run with default settings, and in which steps does a handoff spend its time? What do a longer beat, fewer batches, fewer client loops and a heap in huge pages gain where a wake-up is dear?
