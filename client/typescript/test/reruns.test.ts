@@ -43,3 +43,22 @@ test('one that needs its key again asks for the turn after all', async () => {
 
   expect([call.runs, hasAsked()]).toEqual([2, true]);
 });
+
+test('a quick loser runs again once on the view that came with its denial, and then asks for a turn', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const hasAsked = () => gateway.packets.some((packet) => packet[0] === ASK_TURN);
+  const call = { id: '' as TransactionId, runs: 0 };
+  void hawser.tryTransact((tx) => {
+    [call.id, call.runs] = [tx.id, call.runs + 1];
+    yard.put(tx, 'header', `${yard.get(tx, 'header')}!`);
+  });
+  await gateway.pulse();
+
+  await gateway.endFrame(101);
+  await gateway.deny(call.id, 'header', 7);
+  expect([call.runs, hasAsked()]).toEqual([2, false]);
+
+  await gateway.endFrame(102);
+  await gateway.deny(call.id, 'header', 8, 0, 2);
+  expect([call.runs, hasAsked()]).toEqual([2, true]);
+});

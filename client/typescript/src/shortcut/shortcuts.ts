@@ -159,7 +159,11 @@ export class Shortcuts implements Surroundings {
   }
 
   #readyFor(key: ShareKey, claims: AskTurn['claims']): Shortcut | undefined {
-    const shortcut = this.#readyAt(this.hotKeys.gatewayOf(key) ?? '');
+    const own = this.hotKeys.gatewayOf(key);
+    const shortcut = this.#readyAt(own ?? this.hotKeys.all.find(({ share }) => share === key.share)?.gateway ?? '');
+    // The other keys of a hot key's share use its shortcut too, unless their grants would then wait for the process's other shares.
+    if (own === undefined && !this.intake.openShares.every((share) => shortcut?.shares.includes(share)))
+      return undefined;
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 

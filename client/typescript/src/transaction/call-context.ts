@@ -10,7 +10,6 @@ import type { Admission } from './admission.js';
 import type { Ids } from './ids.js';
 import type { KeptPlaces } from './kept-places.js';
 import type { Lines } from './lines.js';
-import type { LossRates } from './loss-rates.js';
 import type { Reruns } from './reruns.js';
 import type { Wakeups } from './wakeups.js';
 import type { WriteOrder } from './write-order.js';
@@ -29,7 +28,6 @@ export interface CallContext {
   readonly reruns: Reruns;
   readonly wakeups: Wakeups;
   readonly order: WriteOrder;
-  readonly lossRates: LossRates;
   readonly movedTo: Map<number, number>;
   readonly commitLimit: number;
   readonly version: number;

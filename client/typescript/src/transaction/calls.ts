@@ -19,7 +19,6 @@ import type { Transaction } from './transaction.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
-import { LossRates } from './loss-rates.js';
 import { RecentOutages } from './recent-outages.js';
 import { Reruns } from './reruns.js';
 import { Wakeups } from './wakeups.js';
@@ -43,7 +42,6 @@ export class Calls implements CallContext {
   readonly wakeups = new Wakeups();
   readonly order = new WriteOrder();
   readonly fetcher: Fetcher;
-  readonly lossRates = new LossRates();
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
   /** The servers lack the memory for an attempt of more bytes, and a gateway might end the session rather than read it. */

@@ -22,7 +22,6 @@ export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 /** Gets one attempt answered, by sending the very same bytes again until it is. */
 export class Delivery {
   answer: Answer | undefined;
-  wasResent = false;
   readonly message: Uint8Array;
   readonly writesNothing: boolean;
 
@@ -86,7 +85,6 @@ export class Delivery {
 
   /** The first copy may have gone by a shortcut. Later ones go by the main session. */
   resend(): void {
-    this.wasResent = true;
     this.calls.shortcuts.stopCarrying(this.attempt.id);
     this.#send();
   }

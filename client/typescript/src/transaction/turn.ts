@@ -6,14 +6,13 @@ import type { TransactionId } from '../wire/id.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { CallContext } from './call-context.js';
 import { claimsOf, claimsOn, commute, firstClaimsOf, firstDistinct } from './claims.js';
-import type { Delivery } from './delivery.js';
 
 /** Any longer time is sent as this one. */
 const FOR_EVER_MS = 365 * 24 * 3_600_000;
 /** A shortcut takes a short silence for a failure, so it is no way for a long upload. */
 const MAX_SHORTCUT_BYTES = 64 << 10;
-/** No larger attempt can have its turn asked for in advance. */
-const MAX_BYTES_TO_ASK_WITH = 4 << 10;
+/** A call that would ask for a longer lease is too likely to lose again, and too dear to run again in vain. */
+const QUICK_LEASE_MS = 5 * TUNING.spareLeaseMs;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. It asks by a shortcut where there is one. */
 export class Turn {
@@ -42,9 +41,7 @@ export class Turn {
   /** The hot key that the request is for, and how many hints had come when it was sent. */
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
-  /** Whether a denial of the last attempt counts in the loss rates, and whether the gateway then also asks for the turn by itself. */
-  #ifDenied: 'nothing' | 'counted' | 'asked' = 'nothing';
-  #rankAtGateway = 0n;
+  #hasTriedWithout = false;
   #ticksWaited = 0;
 
   constructor(
@@ -81,28 +78,29 @@ export class Turn {
     this.#fitsShortcut = bytes <= MAX_SHORTCUT_BYTES;
     this.#way = this.#fitsShortcut ? { share, key } : undefined;
     this.#hotKey = this.calls.shortcuts.hotKeyOf(lost);
-    const ifDenied = this.#ifDenied;
-    this.#ifDenied = 'nothing';
-    if (ifDenied !== 'nothing') this.calls.lossRates.onLoss(share);
-    if (ifDenied === 'asked' && this.rank === this.#rankAtGateway && this.#claims.length <= used.length) return;
     this.state = 'due';
     this.sendIfDue();
   }
 
-  /** It must be called before the next message is taken, which may be the grant. */
-  onDenied({ rank, denial }: Incoming<'denied'>, wasResent: boolean): void {
+  onDenied({ rank }: Incoming<'denied'>): void {
     this.rank ||= rank;
-    this.#rankAtGateway = rank;
-    // A later copy has no request with it.
-    if (wasResent || (denial.reason !== 'conflict' && denial.reason !== 'blocked')) this.#ifDenied = 'nothing';
-    if (this.#ifDenied === 'asked') this.state = 'asked';
+  }
+
+  /**
+   * Tells whether a loser should simply run again, as the view has moved on. That holds nobody off, however its process stalls, and costs
+   * the leader a fraction of a turn. A quick call does it once, since chance and not age decides among such reruns.
+   */
+  triesWithout(lost: Attempt, runMs: number): boolean {
+    if (this.#hasTriedWithout || this.#claims.length > 0 || this.calls.views.latest.time <= lost.snapshot) return false;
+    this.#measure(runMs);
+    return (this.#hasTriedWithout = this.#bodyMs + this.#wayMs <= QUICK_LEASE_MS);
   }
 
   onGranted({ turn, rank, limitMicros }: Incoming<'turnGranted'>): void {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
     this.wasEverGranted = true;
-    this.rank = this.#rankAtGateway = rank;
+    this.rank = rank;
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
@@ -133,26 +131,11 @@ export class Turn {
     return hasOverrun ? this.#tooSlow(neededMs) : undefined;
   }
 
-  /** A submit ends the turn at the gateway. One that is likely to lose is preceded by the request for a turn. */
-  onSubmit({ attempt, message, writesNothing }: Delivery, runMs: number): void {
+  /** A submit ends the turn at the gateway. */
+  onSubmit(): void {
     this.#wasUsedByLastAttempt = this.state === 'held';
     if (this.#wasUsedByLastAttempt) this.#turnsUsed++;
     this.state = 'none';
-    const isFirstTry = this.rank === 0n && this.#claims.length === 0 && !writesNothing && this.longMs === 0;
-    this.#ifDenied = isFirstTry ? 'counted' : 'nothing';
-    const shares = attempt.parts.map(({ share }) => share);
-    const isLikelyToLose = isFirstTry && this.calls.lossRates.onAttempt(shares);
-    if (isLikelyToLose && message.length <= MAX_BYTES_TO_ASK_WITH) {
-      this.#ifDenied = 'asked';
-      this.#measure(runMs);
-      this.calls.connection.send({ kind: 'askTurnIfDenied', ...this.#nextRequest() });
-    }
-  }
-
-  /** Withdraws a request that went with the attempt, as the call has found a better way. */
-  endIfAskedWithAttempt(): void {
-    if (this.#ifDenied === 'asked') this.#withdraw();
-    this.#ifDenied = 'nothing';
   }
 
   /** Repeats in the main session a request that has gone with another. */
@@ -190,7 +173,6 @@ export class Turn {
     if (this.state === 'asked' || this.state === 'held') calls.shortcuts.send(id, { kind: 'endTurn', id });
     calls.shortcuts.stopCarrying(id);
     this.state = 'none';
-    this.#ifDenied = 'nothing';
   }
 
   /** Goes on under another id, at the same rank. */

@@ -446,43 +446,31 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void whereLosingIsUsualTheTurnIsAskedForWithTheAttempt() {
-        loseOften();
-        var call = rewriteSlot("!");
-        var ask = gateway.take(ToGateway.AskTurnIfDenied.class);
-        deny(submitted(), Denial.Reason.CONFLICT, 7);
+    void aQuickLoserRunsAgainOnceOnTheViewThatCameWithItsDenialAndThenQueuesAtItsFirstRank() {
+        rewriteSlot("!");
+        var first = submitted();
+        gateway.send(entry(YARD, 101, foreign(1), put("slot", "theirs")), end(101));
+        deny(first, Denial.Reason.CONFLICT, 7);
+
+        var second = submitted();
+        assertThat(second.snapshot()).isEqualTo(101);
         assertThat(gateway.takeAll(ToGateway.AskTurn.class)).isEmpty();
 
-        gateway.send(new ToProcess.TurnGranted(ask.id(), ask.turn(), 7, 1_000_000));
-        commit(submitted(), 200);
-
-        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
-        assertThat(gateway.takeAll(ToGateway.AskTurnIfDenied.class)).isEmpty();
+        gateway.send(entry(YARD, 102, foreign(2), put("slot", "again")), end(102));
+        deny(second, Denial.Reason.CONFLICT, 8);
+        assertNothingSubmitted();
+        assertThat(asked().rank()).isEqualTo(7);
     }
 
     @Test
-    void afterASecondCopyOfTheAttemptTheTurnIsAskedForAnew() {
-        loseOften();
+    void aLoserThatAQueueHasHeldOffJoinsItAtOnce() {
         rewriteSlot("!");
-        var ask = gateway.take(ToGateway.AskTurnIfDenied.class);
-        submitted();
-        loop.passMillis(3_000);
+        var first = submitted();
+        gateway.send(end(101));
+        deny(first, Denial.Reason.BLOCKED, 7);
 
-        deny(submitted(), Denial.Reason.CONFLICT, 7);
-
-        assertThat(asked().turn()).isGreaterThan(ask.turn());
-    }
-
-    private void loseOften() {
-        for (int time = 101; time < 108; time++) {
-            rewriteSlot("!");
-            var lost = submitted();
-            deny(lost, Denial.Reason.CONFLICT, 7);
-            gateway.send(new ToProcess.TurnGranted(lost.id(), 1, 7, 1_000_000));
-            commit(submitted(), time);
-        }
-        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).hasSize(6);
-        assertThat(gateway.takeAll(ToGateway.AskTurnIfDenied.class)).hasSize(1);
+        assertNothingSubmitted();
+        asked();
     }
 
     private ToGateway.AskTurn asked() {

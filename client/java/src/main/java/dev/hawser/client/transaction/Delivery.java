@@ -27,7 +27,6 @@ final class Delivery {
     private final Calls calls;
     private final Call call;
     private final Attempts attempts;
-    private final Turn turn;
     private Requests.@Nullable Request adoption;
     private Requests.@Nullable Request resolution;
     private @Nullable Submission submission;
@@ -49,8 +48,7 @@ final class Delivery {
     /** When to tell the gateway of the deadline, if the latest copy is still unanswered. */
     private long tellTimeLeftAtMicros;
 
-    Delivery(Calls calls, Call call, Attempts attempts, Turn turn) {
-        this.turn = turn;
+    Delivery(Calls calls, Call call, Attempts attempts) {
         this.calls = calls;
         this.call = call;
         this.attempts = attempts;
@@ -135,7 +133,6 @@ final class Delivery {
 
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
     void resend() {
-        turn.onResend();
         calls.shortcuts.stopCarrying(call.id);
         if (calls.isTooLargeNow(Objects.requireNonNull(submission))) {
             // The limit has fallen since the first copy.

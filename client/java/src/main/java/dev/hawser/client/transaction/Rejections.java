@@ -52,7 +52,11 @@ final class Rejections {
             if (reason.isRival()) {
                 calls.admission.onLossToRival();
             }
-            call.onLoss(target, reason.isRival());
+            if (reason == Denial.Reason.CONFLICT) {
+                call.onOverwritten(target);
+            } else {
+                call.onLoss(target, reason.isRival());
+            }
         }
     }
 

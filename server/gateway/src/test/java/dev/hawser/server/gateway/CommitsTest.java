@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Denial.Reason;
 import dev.hawser.kernel.commit.Found;
@@ -255,39 +254,17 @@ class CommitsTest {
     }
 
     @Test
-    void aQuickLoserInABacklogRunsAgainOnceWithoutQueueing() {
-        List<Attempt> backlog =
-                Stream.generate(() -> scene.submit(process, yard)).limit(200).toList();
-        scene.runMillis(1);
-        assertThat(queuesAfterLosing(backlog.get(0), 20))
-                .as("before it has waited")
-                .isTrue();
+    void aConflictIsToldBehindTheWinnersEntryAndInItsPacket() {
+        ScriptedProcess writer = scene.process(yard);
+        Attempt attempt = scene.submit(writer, yard);
+        scene.first.commit(yard, Scene.set("k", 1));
+        writer.packets.clear();
 
-        scene.runMillis(150);
-        assertThat(queuesAfterLosing(backlog.get(1), 20)).isFalse();
-        assertThat(process.takeOne(ToProcess.TurnGranted.class).id())
-                .isEqualTo(backlog.get(1).id());
-        assertThat(queues(backlog.get(1), 2, 20)).as("the second time").isTrue();
-        assertThat(queuesAfterLosing(backlog.get(2), 400))
-                .as("with a slow body")
-                .isTrue();
-
-        backlog.subList(4, 200).forEach(attempt -> scene.first.vote(attempt, new Vote.Committed(Scene.START)));
-        assertThat(queuesAfterLosing(backlog.get(3), 20))
-                .as("after the backlog")
-                .isTrue();
-    }
-
-    private boolean queuesAfterLosing(Attempt attempt, long leaseMillis) {
         scene.first.vote(attempt, no(Reason.CONFLICT));
-        return queues(attempt, 1, leaseMillis);
-    }
 
-    private boolean queues(Attempt lost, int request, long leaseMillis) {
-        List<Claim> claims = List.of(new Claim(yard.id(), Key.of("k"), Claim.Mode.WRITE));
-        process.say(new ToGateway.AskTurn(
-                lost.id(), request, 0, Micros.ofMillis(leaseMillis), 0, Micros.ofSeconds(10), "", claims));
-        return !scene.first.take(ToGroup.QueueForTurn.class).isEmpty();
+        assertThat(writer.packets).hasSize(1);
+        assertThat(writer.packets.get(0))
+                .hasExactlyElementsOfTypes(ToProcess.FramePart.class, ToProcess.FrameEnd.class, ToProcess.Denied.class);
     }
 
     @Test

@@ -125,16 +125,15 @@ class TurnTakingTest {
     }
 
     @Test
-    void aTurnThatIsAskedForWithAnAttemptInOneGroupTravelsWithIt() {
+    void aTurnThatIsAskedForWithAnAttemptIsGrantedWithoutAnotherRequest() {
         Attempt attempt = submitAndAskIfDenied(yard);
-        assertThat(scene.first.take(ToGroup.ValidateOrQueue.class)).hasSize(1);
 
         scene.first.vote(attempt, new Vote.No(Denial.of(Denial.Reason.CONFLICT)));
+        assertThat(scene.first.take(QueueForTurn.class)).hasSize(1);
         ready(scene.first, attempt.id(), 0);
 
         process.takeOne(ToProcess.Denied.class);
         process.takeOne(TurnGranted.class);
-        assertThat(scene.first.take(QueueForTurn.class)).isEmpty();
     }
 
     @Test

@@ -86,11 +86,6 @@ final class GroupLoad {
         return isFull;
     }
 
-    /** Tells whether an attempt that took so long has waited in a backlog, and not just for a slow link or an election. */
-    boolean wasInBacklog(long tookMicros) {
-        return tookMicros > silence.tickMicros() && awaited >= LEAST_AWAITED / 2;
-    }
-
     boolean hasRoom() {
         return letThrough < Math.max(LEAST_AWAITED, rate.servedIn(silence.microsOf(WINDOW_TICKS)));
     }

@@ -172,11 +172,7 @@ final class InFlight {
     }
 
     boolean fitsABundle() {
-        return writes
-                && !withdrawn
-                && ifDenied == null
-                && loads.length == 1
-                && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+        return writes && !withdrawn && loads.length == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
     }
 
     /** Notes that its turn, if it had one, is known to have ended at the leader. */

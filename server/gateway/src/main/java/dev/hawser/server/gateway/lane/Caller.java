@@ -34,6 +34,9 @@ public interface Caller {
     /** Tells of a commit, and sends a frame that holds it as soon as there can be one. The time must be a server's. */
     void confirm(ToProcess.Committed commit);
 
+    /** Sends a frame with all that the hub has, if one can leave at once. */
+    void sendFreshView();
+
     /** Hears that a commit which is being confirmed has used a share that the session does not have open. */
     void onCommitInUnopened(ShareEntry share);
 

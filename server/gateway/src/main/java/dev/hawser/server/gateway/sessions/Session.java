@@ -536,6 +536,12 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
+    public void sendFreshView() {
+        frames.hurryAllThatIsClosed();
+        frames.beforeFlush();
+    }
+
+    @Override
     public void onCommitInUnopened(ShareEntry share) {
         unopenedWrites.onCommitIn(share);
     }

@@ -3,14 +3,10 @@ package dev.hawser.server.gateway.turns;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.server.peers.ToGroup;
 import java.util.Comparator;
 import java.util.List;
 
-/**
- * The turn that a process has asked for in case one attempt loses. An ordinary one in a single group travels with the attempt, so the
- * leader queues it as it says no. Any other is asked for when the denial reaches the lane.
- */
+/** The turn that a process has asked for in case one attempt loses. */
 public final class TurnIfDenied {
 
     private final Turns turns;
@@ -18,32 +14,13 @@ public final class TurnIfDenied {
     private final ToGateway.AskTurnIfDenied ask;
     private final ToGateway.Submit submit;
     private final int bytes;
-    private final long limitMicros;
-    private boolean isWithAttempt;
 
-    TurnIfDenied(
-            Turns turns,
-            TurnTaker taker,
-            ToGateway.AskTurnIfDenied ask,
-            ToGateway.Submit submit,
-            int bytes,
-            long limitMicros) {
+    TurnIfDenied(Turns turns, TurnTaker taker, ToGateway.AskTurnIfDenied ask, ToGateway.Submit submit, int bytes) {
         this.turns = turns;
         this.taker = taker;
         this.ask = ask;
         this.submit = submit;
         this.bytes = bytes;
-        this.limitMicros = limitMicros;
-    }
-
-    /** Returns what to send a group in place of a message, for an attempt that uses only shares which its identity may write. */
-    public ToGroup addTo(ToGroup message) {
-        if (!(message instanceof ToGroup.Validate validate) || validate.groups().size() > 1 || !isSmall()) {
-            return message;
-        }
-        isWithAttempt = true;
-        return new ToGroup.ValidateOrQueue(
-                validate, ask.turn(), Math.min(ask.leaseMicros(), limitMicros), limitMicros, ask.patienceMicros());
     }
 
     /** Hears that the process has been told of a denial, so long after the attempt came. */
@@ -61,7 +38,7 @@ public final class TurnIfDenied {
         long patienceMicros = Math.max(0, ask.patienceMicros() - tookMicros);
         var turn = new ToGateway.AskTurn(
                 ask.id(), ask.turn(), rank, ask.leaseMicros(), 0, patienceMicros, submit.label(), claims);
-        turns.ask(taker, turn, bytes, isWithAttempt);
+        turns.ask(taker, turn, bytes);
     }
 
     private boolean isSmall() {

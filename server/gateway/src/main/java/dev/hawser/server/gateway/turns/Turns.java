@@ -21,10 +21,8 @@ import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToLane.TurnReady;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -42,7 +40,6 @@ public final class Turns {
     /** A leader keeps each claim of a turn in up to three tables. */
     private static final int HELD_BYTES_PER_CLAIM = 256;
 
-    private static final int MAX_WAIVED = 1_024;
     private static final int MAX_LABEL_CHARS = 200;
     private static final long MAX_PATIENCE_MICROS = Micros.ofSeconds(365L * 24 * 3600);
 
@@ -53,7 +50,6 @@ public final class Turns {
     private final Budget budget;
     private final SeniorReaders seniorReaders;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
-    private final Set<TxId> waived = new LinkedHashSet<>();
     private long keepsAtMicros = Long.MIN_VALUE;
 
     public Turns(
@@ -79,29 +75,8 @@ public final class Turns {
         return turns.size();
     }
 
-    /**
-     * Lets a loser run again without queueing, once. Its snapshot has gone stale in a backlog, so its keys are seldom contended. And a turn
-     * costs a leader as much as ten commits, so those of all such losers would keep the backlog alive. See {@code journal/decisions/host/new-leaders.md}.
-     */
-    public void waiveNext(TxId id) {
-        if (waived.add(id) && waived.size() > MAX_WAIVED) {
-            waived.remove(waived.iterator().next());
-        }
-    }
-
-    /** A slow body is too dear to run again in vain. */
-    private boolean isWaived(AskTurn ask) {
-        return waived.remove(ask.id())
-                && ask.longMicros() == 0
-                && ask.leaseMicros() < routes.silence().repeatMicros();
-    }
-
     /** Takes a request that came in so many bytes. */
     public void ask(TurnTaker taker, AskTurn ask, int bytes) {
-        ask(taker, ask, bytes, /* leaderHasIt= */ false);
-    }
-
-    void ask(TurnTaker taker, AskTurn ask, int bytes, boolean leaderHasIt) {
         long now = routes.clock().now();
         long rank = Ranks.admit(ask.rank(), now);
         boolean asReader = ask.claims().stream()
@@ -110,8 +85,7 @@ public final class Turns {
         long limitMicros = limitFor(ask, asReader);
         if (!taker.caller.identity().owns(ask.id())
                 || ask.longMicros() > limitMicros
-                || isWaived(ask)
-                || !queue(taker, ask, bytes, rank, asReader, leaderHasIt)) {
+                || !queue(taker, ask, bytes, rank, asReader)) {
             taker.caller.send(new TurnGranted(ask.id(), ask.turn(), rank, limitMicros));
         }
     }
@@ -127,7 +101,7 @@ public final class Turns {
             return null;
         }
         taker.askIfDenied = null;
-        return new TurnIfDenied(this, taker, ask, submit, bytes, settings.turnMicros());
+        return new TurnIfDenied(this, taker, ask, submit, bytes);
     }
 
     /** The right to read must not be a way to keep writers out, so a reader gets half a turn, whatever it says. */
@@ -138,7 +112,7 @@ public final class Turns {
         return ask.longMicros() > 0 ? settings.longTurnMicros() : settings.turnMicros();
     }
 
-    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank, boolean asReader, boolean leaderHasIt) {
+    private boolean queue(TurnTaker taker, AskTurn ask, int bytes, long rank, boolean asReader) {
         Turn earlier = turns.get(ask.id());
         if (earlier != null && earlier.taker == taker) {
             earlier.leave();
@@ -189,7 +163,7 @@ public final class Turns {
             }
         });
         turns.put(ask.id(), turn);
-        turn.queue(rounds, leaderHasIt);
+        turn.queue(rounds);
         return true;
     }
 

@@ -485,10 +485,10 @@ final class AttemptScheduler implements Bundles.Host {
             onDecided(this, vote);
         }
 
-        /** A no waits for the leader, which may have to queue the loser for a turn before its rerun comes. */
+        /** A no that brings a request for a turn waits for the leader, which must queue the loser before its rerun comes. */
         @Override
         public void onForeseen(Vote vote) {
-            if (vote instanceof Vote.Committed && !hasPartners()) {
+            if ((vote instanceof Vote.Committed || (vote instanceof Vote.No && onLoss == null)) && !hasPartners()) {
                 ahead = voteRoutes.sendAhead(lanes.get(0), voted(id, vote));
             }
             boolean leavesNoMarks = vote instanceof Vote.Committed || vote instanceof Vote.No;

@@ -4,16 +4,17 @@
  * <ol>
  *   <li><b>Don't conflict.</b> Reads are tracked by key and range. Patches, counter adds, queue appends and list moves
  *       need no read, and guards are checked by the leader.
- *   <li><b>Take turns.</b> A transaction that has lost asks for a <b>turn</b> on the keys and ranges that it used, and
+ *   <li><b>Try once more.</b> A denial comes with a fresh view, on which a quick transaction runs again at once, unless its key is hot. Most
+ *       such reruns win, and they hold nobody off (journal/decisions/client/a-second-try.md).
+ *   <li><b>Take turns.</b> Any other loser asks for a <b>turn</b> on the keys and ranges that it used, and
  *       on no others. Its <b>rank</b> is the time at which a gateway first saw it, so all groups order turns alike and
  *       none can deadlock. A leader grants turns oldest first, once the earlier attempts on those keys are decided, and
  *       holds off younger attempts that would spoil them. A grant names the time of the last write that the holder must
  *       see, and can travel while that write is replicated (journal/decisions/store/three-hops.md). The gateway joins the grants of the turn's groups and
  *       attaches a frame with the latest writes. The holder runs its body again and commits. Turns are advice in a
  *       leader's memory, and only promise 6 rests on them. If a share moves, the gateway queues the waiting ones in its
- *       new group, at their ranks. In a share where over 15% of its attempts lose, a process sends the request along
- *       with the attempt, and the leader queues it as it says no. If the loser is quick, and its keys are not hot and have no queue, the leader
- *       only gives it a fresh view, and it queues if it loses again (journal/decisions/client/entries-by-shortcut.md). A lane keeps all its waiting turns with one message.
+ *       new group, at their ranks. Where a process has a shortcut to a hot key, its turns on the share's other keys go that way too.
+ *       A lane keeps all its waiting turns with one message.
  *   <li><b>Bound each turn.</b> A <b>lease</b> ends a turn that is not used. The process asks for about twice what it
  *       needs, usually 20 ms in all, and for twice as much after each turn that it loses. A long transaction doubles
  *       only what it adds for the way. The operator sets the limit, a second by default. The leader keeps the lease of

@@ -405,29 +405,6 @@ class TurnsTest {
         assertThat(granted).containsExactly(slow.id());
     }
 
-    @Test
-    void aQuickFirstLoserGetsAFreshViewAndNoTicket() {
-        Attempt lost = increment();
-        group.commit(group.attempt(put(HOT)));
-
-        assertThat(waive(lost, LEASE_MICROS)).isTrue();
-
-        assertThat(granted).containsExactly(lost.id());
-        assertThat(grantedTime).isEqualTo(group.state().last());
-        assertThat(turns.holdOff(increment(), false)).isNull();
-    }
-
-    @Test
-    void notSoIfItIsSlowOrSomebodyQueuesForItsKeys() {
-        assertThat(waive(increment(), LIMIT_MICROS)).isFalse();
-        queue(increment());
-        assertThat(waive(increment(), LEASE_MICROS)).isFalse();
-    }
-
-    private boolean waive(Attempt lost, long leaseMicros) {
-        return turns.waive(lane, requestOf(lost, Scope.ONE_GROUP, leaseMicros, Long.MAX_VALUE, Claim.of(lost)), lost);
-    }
-
     /** Has holders come one after the other, each of which is back after so long. */
     private void useTurns(int count, long micros) {
         for (int turn = 0; turn < count; turn++) {
