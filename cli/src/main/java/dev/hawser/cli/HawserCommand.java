@@ -8,6 +8,7 @@ import dev.hawser.cli.admin.DrainCommand;
 import dev.hawser.cli.admin.ForceRejoinCommand;
 import dev.hawser.cli.admin.GrowCommand;
 import dev.hawser.cli.admin.IndexCommand;
+import dev.hawser.cli.admin.KeepersCommand;
 import dev.hawser.cli.admin.MergeCommand;
 import dev.hawser.cli.admin.MoveCommand;
 import dev.hawser.cli.admin.QuotaCommand;
@@ -73,6 +74,7 @@ public final class HawserCommand {
             RemoveCommand.class,
             GrowCommand.class,
             MergeCommand.class,
+            KeepersCommand.class,
             MoveCommand.class,
             ColocateCommand.class,
             QuotaCommand.class,

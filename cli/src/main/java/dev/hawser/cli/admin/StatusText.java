@@ -42,6 +42,10 @@ final class StatusText {
             text.append("It keeps to version %d until servers %s have been upgraded too.%n"
                     .formatted(status.version(), status.awaitingUpgrade()));
         }
+        if (!status.keepers().isEmpty()) {
+            text.append("Commits need a majority of the time keepers, which are the servers %s.%n"
+                    .formatted(status.keepers()));
+        }
         return text.toString()
                 + servers(status)
                 + groups(status)

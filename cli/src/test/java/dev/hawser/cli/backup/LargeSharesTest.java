@@ -201,6 +201,7 @@ class LargeSharesTest {
                 new ReadOnlyStatus(ReadOnly.NEVER, List.of(), 0),
                 List.of(),
                 true,
+                List.of(),
                 null,
                 List.of(),
                 List.of(),

@@ -58,6 +58,7 @@ record ServerMailbox(
             if (!heartbeats.isSuspect(from, leading.group())) {
                 paths.leaders().onLeading(leading.group(), from, leading.term(), leading.settled());
                 paths.leaders().group(leading.group()).onApplied(leading.index());
+                paths.leaders().group(leading.group()).onKeepers(leading.lacksKeepers());
                 slowLeaders.heard(from, leading);
                 witnesses.seenCommits().onLeading(from, leading);
             }

@@ -2,6 +2,8 @@ package dev.hawser.server;
 
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Directory;
+import dev.hawser.server.directory.KeeperChoice;
+import dev.hawser.server.directory.Keepers;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.peers.Courier;
@@ -15,11 +17,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the {@link StoreSet} follow the layout, one store at a time. Only the directory's leader does this. All that must last is in the
+ * Has the {@link StoreSet} follow the layout, one store at a time, and its keepers be those of the {@link KeeperChoice}.
+ * Only the directory's leader does this. All that must last is in the
  * logs, so the next leader finishes a change that is half done. It runs on the control loop.
  */
 final class StoreChanges {
-    /** Gateways get this long to hear of a change before the groups turn back their attempts. Only latency rests on it. */
+    /** Servers get this long to hear of a change before the groups count no older round. Only latency rests on it. */
     private static final int NOTICE_TICKS = 5;
 
     private final Control control;
@@ -53,6 +56,7 @@ final class StoreChanges {
         } else if (leadsDirectory) {
             beginChange(
                     layout,
+                    directory.releases().version() >= Keepers.FIRST_VERSION,
                     directory.provenance().succession() != null
                             && layout.storeSet().isFirst());
         }
@@ -64,25 +68,36 @@ final class StoreChanges {
         }
     }
 
-    private void beginChange(Layout layout, boolean isJustRecovered) {
-        List<Integer> next = layout.nextStores(control.paths().liveness()::isUp);
-        if (version != 0 && next.equals(layout.storeSet().members())) {
+    private void beginChange(Layout layout, boolean choosesKeepers, boolean isJustRecovered) {
+        IntPredicate isUp = control.paths().liveness()::isUp;
+        var choice = new KeeperChoice(layout, isUp);
+        List<Integer> members = layout.storeSet().members();
+        List<Integer> next = layout.nextStores(isUp);
+        List<Integer> keepers = choosesKeepers && layout.groupCount() > 1 ? choice.among(members) : null;
+        // A recovery's sources of history are waited for only in the first version.
+        if (keepers != null
+                && !keepers.equals(layout.storeSet().keepers().present())
+                && !(isJustRecovered && awaitsHistory.test(layout))
+                && areAllLed(layout)) {
+            submit(new Command.ChangeStores(version, members, keepers));
+            return;
+        }
+        if (version != 0 && next.equals(members)) {
             return;
         }
         // One group has members only for an order to grow, which is given the time that it may take.
         boolean awaitsGrowth =
                 next.isEmpty() && microsInVersion < control.paths().silence().patienceMicros();
-        // Only its place in the set keeps a store from being removed, once its groups are retired or recovered
-        // elsewhere.
-        IntPredicate isUp = control.paths().liveness()::isUp;
         // Without a majority nothing commits until a store that is down has left.
         boolean canWait = layout.storeSet().hasMajority(isUp);
+        // Only its place in the set keeps a store from being removed, once its groups are retired or recovered
+        // elsewhere.
         boolean letsSourceGo = isJustRecovered
-                || layout.storeSet().members().stream()
+                || members.stream()
                         .anyMatch(store -> next.isEmpty() || (!next.contains(store) && (canWait || isUp.test(store))));
         boolean waits = (letsSourceGo && awaitsHistory.test(layout)) || awaitsGrowth;
         if (version == 0 || (!waits && areAllLed(layout))) {
-            submit(new Command.ChangeStores(version, next));
+            submit(new Command.ChangeStores(version, next, choosesKeepers ? choice.among(next) : List.of()));
         }
     }
 

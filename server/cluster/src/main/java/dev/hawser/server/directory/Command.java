@@ -424,9 +424,18 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Begins to change the set of stores, unless things have changed since that was planned in this version of it. */
+    /**
+     * Begins to change the set of stores, unless things have changed since that was planned in this version of it.
+     *
+     * @param keepers some of the stores, or none for all of them
+     */
     @Kind(80)
-    record ChangeStores(int version, List<Integer> stores) implements Command {
+    record ChangeStores(
+            int version, List<Integer> stores, @Longer(82) List<Integer> keepers) implements Command {
+        public ChangeStores(int version, List<Integer> stores) {
+            this(version, stores, List.of());
+        }
+
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Layout layout = state.layout();
@@ -435,7 +444,24 @@ public sealed interface Command extends Message {
                     && !set.isChanging()
                     && stores.stream().noneMatch(layout::isRemoved)
                     && (!stores.isEmpty() || layout.groupCount() == 1);
-            return possible ? state.with(layout.with(set.changingTo(stores))) : state;
+            return possible
+                    ? state.with(layout.with(set.changingTo(stores, keepers.isEmpty() ? stores : keepers)))
+                    : state;
+        }
+    }
+
+    /** Says how many of the stores should answer time rounds. */
+    @Kind(83)
+    record WantKeepers(int count) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Refusal.unless(
+                    count >= Keepers.LEAST_COUNT && count <= Layout.MAX_SERVERS,
+                    "a cluster has from %d to %d time keepers",
+                    Keepers.LEAST_COUNT,
+                    Layout.MAX_SERVERS);
+            StoreSet set = state.layout().storeSet();
+            return state.with(state.layout().with(set.with(set.keepers().wanting(count))));
         }
     }
 

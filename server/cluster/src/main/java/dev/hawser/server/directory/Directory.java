@@ -311,6 +311,7 @@ public record Directory(
         if (releases.version() >= Colocations.FIRST_VERSION) {
             colocations.write(out);
             quotas.write(out);
+            layout.storeSet().keepers().write(out);
         }
         return out.toSlice();
     }
@@ -346,6 +347,7 @@ public record Directory(
         // Those of format 10 end here.
         Colocations colocations = in.hasMore() ? Colocations.read(in) : Colocations.NONE;
         Quotas quotas = in.hasMore() ? Quotas.read(in) : Quotas.NONE;
+        layout = in.hasMore() ? layout.with(layout.storeSet().with(Keepers.read(in))) : layout;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();

@@ -233,9 +233,10 @@ public final class OfflineDirectory implements SealedLog.Player {
         for (ServerEntry server : servers) {
             layout = layout.with(server);
         }
+        StoreSet set = StoreSet.first(firstStores(old, layout, stores));
         // A merge goes on from its first step, since a loss may have left a share in a group that had given it up.
         return layout.with(old.merges().in(old.merges().isUnderWay() ? Merges.Phase.MOVING_SHARES : Merges.Phase.NONE))
-                .with(StoreSet.first(firstStores(old, layout, stores)));
+                .with(set.with(set.keepers().wanting(old.storeSet().keepers().wanted())));
     }
 
     /** A store that has held a group may have its only older history. A place in the set keeps it in the cluster until that is handed over. */
@@ -244,7 +245,11 @@ public final class OfflineDirectory implements SealedLog.Player {
                 .flatMap(group -> GroupEntry.without(
                         old.group(group).holders(), next.group(group).holders())
                         .stream());
-        List<Integer> sources = Stream.concat(replaced, old.storeSet().asked().stream())
+        List<Integer> sources = Stream.concat(
+                        replaced,
+                        GroupEntry.union(
+                                old.storeSet().members(), old.storeSet().next())
+                                .stream())
                 .filter(stores::contains)
                 .toList();
         return old.groupCount() > 1 || !sources.isEmpty() ? GroupEntry.union(next.wantedStores(), sources) : List.of();

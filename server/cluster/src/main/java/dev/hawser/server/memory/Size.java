@@ -9,10 +9,7 @@ import dev.hawser.replication.world.Mesh;
  */
 public enum Size {
     FULL_BATCH_BYTES(1 << 20),
-    FLIGHTS(4),
-
-    /** A sole group cuts smaller batches, and so needs more of them in flight. */
-    SOLE_FLIGHTS(16),
+    FLIGHTS(16),
 
     /** A batch of so many commands is worth its packets, and a larger one would keep a hot key waiting. */
     PACED_COMMANDS(256),

@@ -19,10 +19,20 @@ import java.util.function.Consumer;
 /** What leaders and stores answer to the part of a gateway that serves sessions. */
 @Family(Reader.SERVER)
 public sealed interface ToLane extends Message {
+    /** Returns the highest time of a commit or a proposal in it if it is a vote, and otherwise 0. */
+    default long votedTime() {
+        return 0;
+    }
+
+    /** Returns the same vote, with the mark that a time round has told its time. */
+    default ToLane asTold() {
+        return this;
+    }
+
     /**
      * Answers {@code Validate} and {@code Check}.
      *
-     * @param storeSet the lowest version of the set of stores in which the time of a commit may be told
+     * @param storeSet the lowest version of the set of stores in which the time of a commit may be told, or {@link #TOLD}
      */
     @Kind(1)
     record Voted(
@@ -33,15 +43,43 @@ public sealed interface ToLane extends Message {
             Vote vote,
 
             int storeSet)
-            implements ToLane {}
+            implements ToLane {
+        /** Says that the leader has told the vote's time. */
+        public static final int TOLD = 0;
+
+        @Override
+        public long votedTime() {
+            if (vote instanceof Vote.Committed committed) {
+                return committed.time();
+            }
+            return vote instanceof Vote.Yes yes ? yes.proposal() : 0;
+        }
+
+        @Override
+        public Voted asTold() {
+            return new Voted(attempt, group, vote, TOLD);
+        }
+    }
 
     /**
      * Stands for a {@link Voted} for each of some attempts of a {@code Bundle} that have committed.
      *
-     * @param commits each attempt's id, and then its time in eight bytes
+     * @param commits each attempt's id, and then its time in eight bytes. The times rise
      */
     @Kind(110)
     record Commits(int group, int storeSet, Slice commits) implements ToLane {
+        @Override
+        public long votedTime() {
+            return new Slice(commits.array(), commits.offset() + commits.length() - Long.BYTES, Long.BYTES)
+                    .reader()
+                    .readLong();
+        }
+
+        @Override
+        public Commits asTold() {
+            return new Commits(group, Voted.TOLD, commits);
+        }
+
         public void forEach(Consumer<? super Voted> action) {
             for (ByteReader in = commits.reader(); in.hasMore(); ) {
                 action.accept(new Voted(AttemptId.read(in), group, Vote.Committed.readTime(in), storeSet));
@@ -126,11 +164,11 @@ public sealed interface ToLane extends Message {
     record Judged(long session, Bookmark asked, Bookmark fed) implements ToLane {}
 
     /**
-     * A store's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered.
+     * A keeper's answer to {@code ToServer.AskTime}. The time is no lower than any that it had been told and had answered.
      *
      * @param epoch changes when the store starts, and when it first shows its time to another that has started
      * @param countsIn the version of the set of stores in which it has forgotten nothing, or {@link #EVERY_VERSION}
-     * @param gapMicros how far apart it would like each lane's rounds to be
+     * @param gapMicros how far apart it would like each asker's rounds to be
      */
     @Kind(70)
     record TimeKept(long round, long time, int epoch, int countsIn, int gapMicros) implements ToLane {
@@ -140,6 +178,10 @@ public sealed interface ToLane extends Message {
     /** The answer to {@code ToServer.AskTimeVia}. It is that of the last store on the way. */
     @Kind(71)
     record TimeKeptVia(List<Integer> way, TimeKept kept) implements ToLane {}
+
+    /** Answers {@code AskRound} with the highest time that the round has heard, and the version of the set of stores in which it ended. */
+    @Kind(72)
+    record RoundEnded(@Fixed long request, long time, int storeSet) implements ToLane {}
 
     /** What a group knows of a fenced id. */
     enum Finding {

@@ -28,6 +28,7 @@ public sealed interface ToServer extends Message {
      * @param replicationMicros how long its batches since the last announcement took to replicate, on average, or 0 if there were none
      * @param loggedBytes the size of those batches, and of the copies of shares that it has served, which load it likewise
      * @param index the last batch that it has applied, which lies in that era
+     * @param lacksKeepers whether its time rounds have been short of answers for longer than a failover takes
      */
     @Kind(1)
     record Leading(
@@ -37,7 +38,9 @@ public sealed interface ToServer extends Message {
             long replicationMicros,
             long loggedBytes,
             @Fixed long era,
-            long index) implements ToServer {}
+            long index,
+            @OptionalField(1) boolean lacksKeepers)
+            implements ToServer {}
 
     /**
      * A server's heartbeat.
@@ -198,21 +201,27 @@ public sealed interface ToServer extends Message {
     @Kind(40)
     record OtherHistory(History history) implements ToServer {}
 
-    /** Tells a store a time, and asks for the highest that it has been told. The answer is {@code ToLane.TimeKept}. */
+    /**
+     * Tells a keeper a time, and asks for the highest that it has been told. The answer is {@code TimeKept}.
+     *
+     * @param asker the number of a lane, or {@link #LEADERS} plus that of the group whose leader asks
+     */
     @Kind(70)
-    record AskTime(int lane, long round, long time) implements ToServer {}
+    record AskTime(int asker, long round, long time) implements ToServer {
+        public static final int LEADERS = 1 << 12;
+    }
 
     /**
-     * A question for a store that the lane does not reach. Each store on the way passes it to the next.
+     * A question for a keeper that the asker does not reach. Each keeper on the way passes it to the next.
      *
-     * @param way distinct servers, from the lane's to the one that is asked
+     * @param way distinct servers, from the asker's to the one that is asked
      */
     @Kind(74)
     record AskTimeVia(List<Integer> way, AskTime ask) implements ToServer {}
 
     /** The answer to {@link AskTimeVia}, on its way back. */
     @Kind(75)
-    record PassTimeKept(int lane, ToLane.TimeKeptVia answer) implements ToServer {}
+    record PassTimeKept(int asker, ToLane.TimeKeptVia answer) implements ToServer {}
 
     /** A store that has started, and may have forgotten times, asks another for its own. */
     @Kind(71)

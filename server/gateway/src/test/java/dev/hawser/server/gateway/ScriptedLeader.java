@@ -56,6 +56,11 @@ final class ScriptedLeader {
     /** The version of the set of stores that its votes name. */
     int storeSet = 1;
 
+    /** Whether it answers orders for time rounds, and what those find. */
+    boolean runsRounds = true;
+
+    long learnedTime;
+
     /** How long its log takes for a batch. */
     long batchMicros = 0;
 
@@ -168,7 +173,8 @@ final class ScriptedLeader {
             afterBatch(want.time(), () -> {});
         } else if (message instanceof ToGroup.AskLatest ask) {
             afterBatch(0, () -> answerLatest(ask.poll()));
-
+        } else if (message instanceof ToGroup.AskRound ask && runsRounds) {
+            scene.deliver(Mailbox.Kind.LANE, new ToLane.RoundEnded(ask.request(), learnedTime, storeSet));
         } else if (message instanceof ToGroup.AskCopy ask && servingCopies) {
             copy(ask);
         }

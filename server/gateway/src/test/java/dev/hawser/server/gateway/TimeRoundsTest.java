@@ -14,10 +14,14 @@ import dev.hawser.server.peers.Vote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The stores are 11, 12 and 13. */
+/** The rounds themselves, as a lane runs them in a cluster of version 10. The keepers are 11, 12 and 13. */
 class TimeRoundsTest {
     private final Scene scene = new Scene();
     private final ScriptedProcess process = scene.process(scene.yard);
+
+    TimeRoundsTest() {
+        scene.catalog.clusterVersion = ToGroup.AskRound.FIRST_VERSION - 1;
+    }
 
     @Test
     void anAttemptWaitsForAMajorityAndMustComeAfterWhatAnyOfThemWasTold() {

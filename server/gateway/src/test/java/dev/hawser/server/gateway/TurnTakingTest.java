@@ -14,6 +14,7 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.TurnGranted;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
@@ -171,6 +172,8 @@ class TurnTakingTest {
 
     @Test
     void onlyAPacedLeaderIsSparedTheReadingOfARequest() {
+        // Without keepers no order for a time round is counted too.
+        scene.catalog.storeSet = StoreSet.first(List.of());
         ask(process, 0, yard);
         assertThat(scene.unhurriedParcels).isZero();
 

@@ -12,6 +12,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Founding;
 import dev.hawser.server.directory.HeldRevocation;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Keepers;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Merges;
 import dev.hawser.server.directory.Orders;
@@ -103,6 +104,11 @@ public final class Admin {
             Refusal.unless(wanted.group() >= 0, "groups are numbered from 1");
             return () -> colocate(new Command.Colocate(wanted), wanted.name(), call);
         }
+        if (command.equals("keepers")) {
+            int count = Json.read(arguments, Order.KeeperCount.class).count();
+            Refusal.unless(count > 0, "say how many time keepers there should be");
+            return () -> wantKeepers(count, call);
+        }
         if (command.equals("drop-colocation")) {
             String name = Json.read(arguments, Colocation.class).name();
             return () -> colocate(new Command.DropColocation(name), name, call);
@@ -166,6 +172,10 @@ public final class Admin {
                                         directory,
                                         replies,
                                         control.slowLeaders()::isSlow,
+                                        group -> control.paths()
+                                                .leaders()
+                                                .group(group)
+                                                .lacksKeepers(),
                                         control.paths().cuts(),
                                         new Rooms(directory.layout(), control.paths()))
                                 .status())));
@@ -283,6 +293,16 @@ public final class Admin {
             }
         });
         survey.gather(directory.layout(), judge.on(control.loop()));
+    }
+
+    private void wantKeepers(int count, Call call) {
+        var tooEarly = new Command.Refuse(
+                new Problem(Problem.Code.INVALID, "every store keeps the time until the upgrade to 0.6.0 is finished"));
+        control.client()
+                .refresh(call.answer.after(fresh -> submit(
+                        fresh.releases().version() >= Keepers.FIRST_VERSION ? new Command.WantKeepers(count) : tooEarly,
+                        "with several groups, up to %d stores keep the time".formatted(count),
+                        call)));
     }
 
     private void setReadOnly(boolean on, String result, Call call) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastLossTime the cluster time at which it was restored, or last recovered with a loss, or else 0
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
+ * @param keepers the stores that answer time rounds. With one data group there are none
  * @param merge null unless the groups are being merged
  * @param splits the last that groups have begun by themselves since a merge, the newest first
  * @param steps what was last moved and why, the newest first
@@ -34,6 +35,7 @@ public record ClusterStatus(
         ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,
+        List<Integer> keepers,
         @Nullable Merge merge,
         List<Split> splits,
         List<Placer.PastStep> steps,
@@ -48,6 +50,7 @@ public record ClusterStatus(
 
     public ClusterStatus {
         // The status of an older release has none.
+        keepers = Objects.requireNonNullElse(keepers, List.of());
         splits = Objects.requireNonNullElse(splits, List.of());
     }
 

@@ -43,6 +43,9 @@ public record Order(
         return new Order(0, null, 0, backup, time, null, null);
     }
 
+    /** The argument of {@code keepers}. */
+    public record KeeperCount(int count) {}
+
     /**
      * The result of every command but {@code status} and {@code shares}.
      *

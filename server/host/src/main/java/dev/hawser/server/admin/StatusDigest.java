@@ -10,6 +10,8 @@ import dev.hawser.server.admin.ClusterStatus.SlowSubscriber;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.IndexEntry;
+import dev.hawser.server.directory.KeeperChoice;
+import dev.hawser.server.directory.Keepers;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.Merges;
@@ -58,6 +60,7 @@ final class StatusDigest {
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
     private final IntPredicate isSlow;
+    private final IntPredicate lacksKeepers;
     private final List<Paths.Cut> cuts;
     private final Set<Rooms.Misfit> misfits;
     private final Rooms rooms;
@@ -67,11 +70,13 @@ final class StatusDigest {
             Directory directory,
             Map<Integer, Survey.Reply> replies,
             IntPredicate isSlow,
+            IntPredicate lacksKeepers,
             List<Paths.Cut> cuts,
             Rooms rooms) {
         this.rooms = rooms;
         misfits = rooms.misfits();
         this.isSlow = isSlow;
+        this.lacksKeepers = lacksKeepers;
         this.cuts = cuts;
         this.directory = directory;
         this.replies = replies;
@@ -95,6 +100,7 @@ final class StatusDigest {
                 readOnly(),
                 problems(),
                 isSettled(),
+                layout.storeSet().asked(),
                 merge(),
                 splits(),
                 steps(),
@@ -131,6 +137,9 @@ final class StatusDigest {
                 && replies.values().stream()
                         .noneMatch(reply -> reply.report().history().fetching())
                 && !stores.isChanging()
+                && (directory.releases().version() < Keepers.FIRST_VERSION
+                        || stores.asked()
+                                .equals(new KeeperChoice(directory.layout(), up::contains).among(stores.members())))
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && directory.colocations().membersIn(directory.shares()).noneMatch(directory::isStray)
@@ -416,7 +425,7 @@ final class StatusDigest {
         }
         if (set.needsRounds() && !set.hasMajority(keepsTime)) {
             return List.of(
-                    ("nothing commits, as several groups need a majority of the stores %s, and stores %s are down or have yet to"
+                    ("nothing commits, as several groups need a majority of the time keepers %s, and stores %s are down or have yet to"
                                     + " learn the time. Start the stores that are down, or run 'hawser remove' for those that are gone for good")
                             .formatted(
                                     set.asked(),
@@ -424,10 +433,20 @@ final class StatusDigest {
                                             .filter(store -> !keepsTime.test(store))
                                             .toList()));
         }
+        List<String> ofLeaders = directory.layout().dataGroups().stream()
+                .filter(lacksKeepers::test)
+                .map(group ->
+                        "the leader of group %d reaches no majority of the time keepers %s, so it commits nothing. Check its network"
+                                .formatted(group, set.asked()))
+                .toList();
+        if (!ofLeaders.isEmpty()) {
+            return ofLeaders;
+        }
         return replies.entrySet().stream()
                 .filter(entry -> entry.getValue().report().lacksMajority())
-                .map(entry -> "gateway %d reaches no majority of the stores, so it refuses commits. Check its network"
-                        .formatted(entry.getKey()))
+                .map(entry ->
+                        "gateway %d reaches no leader that has a majority of the time keepers, so it refuses commits. Check its network"
+                                .formatted(entry.getKey()))
                 .toList();
     }
 

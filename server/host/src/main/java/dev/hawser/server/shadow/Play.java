@@ -1,5 +1,6 @@
 package dev.hawser.server.shadow;
 
+import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
@@ -16,6 +17,8 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.server.store.StoreGroup;
 import dev.hawser.server.store.history.Consumers;
 import dev.hawser.server.store.history.Recorder;
@@ -80,6 +83,21 @@ final class Play {
                 new NoHistory());
         store.startFrom(state);
         machine = store.machine();
+        for (int keeper : stage.roster().storeSet().asked()) {
+            receivers.put(Mailbox.ofServer(keeper), (unused, sent) -> answerAs(keeper, new ByteReader(sent)));
+        }
+    }
+
+    /** Answers the time rounds in a parcel as a keeper that has heard of no other group. */
+    private void answerAs(int keeper, ByteReader in) {
+        for (in.readLong(); in.hasMore(); ) {
+            Mesh.Receiver leader = receivers.get(new Mailbox(self, Mailbox.Kind.GROUP, sample.group));
+            if (ToServer.read(in) instanceof ToServer.AskTime ask && leader != null) {
+                var kept = new ToLane.TimeKept(ask.round(), ask.time(), 1, ToLane.TimeKept.EVERY_VERSION, 0);
+                new ToGroup.TimeKept(List.of(self, keeper), kept).write(parcel.writeLong(0));
+                leader.receive(keeper, parcel.takeArray());
+            }
+        }
     }
 
     void start(Replica replica, int term, BooleanSupplier mayGoOn, Runnable whenDone) {

@@ -275,12 +275,12 @@ class FollowersFeedTest {
     }
 
     @Test
-    void aSecondGroupSendsTheHubsBackToTheLeader() {
+    void besideASecondGroupTheFollowersGoOnFeeding() {
         crowd();
         story.await(writers.get(0).client.hawser().adminAsync("grow", Json.write(Order.forGroups(2))));
         story.passMillis(700);
 
-        assertThat(sources().values()).containsOnly(story.leaderOf("share0").id());
+        assertThat(sources().values()).containsOnlyOnce(story.leaderOf("share0").id());
         assertThat(of(ToGroup.AskCopy.class)).isEmpty();
         finish();
     }

@@ -27,6 +27,7 @@ class LatestTimeTest {
     private final SimulatedClient writer = story.connect();
     private final SimulatedServer gateway = story.cluster.addServer(false, true);
     private final SimulatedClient reader;
+    private boolean isCut;
     private boolean isMended;
 
     LatestTimeTest() {
@@ -57,16 +58,22 @@ class LatestTimeTest {
         assertThat(named).isNotEmpty().allMatch(time -> time >= confirmedTime);
     }
 
-    /** From here on, the first group and the second gateway hear from the others only the attempt. Returns the commit's time. */
+    /** Once the first group has voted, it and the second gateway hear nothing from the others. Returns the commit's time. */
     private long confirmUndecided() {
         SimulatedServer ahead = story.leaderOf("share1");
         Set<Integer> apart = Set.of(story.leaderOf("share0").id(), gateway.id());
         story.cluster.meshes().tap((from, to, parcel) -> {
             boolean isAttempt = Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.Validate.class::isInstance);
             if (isAttempt && to.server() == ahead.id()) {
-                story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(1));
+                // The first group's vote needs answers from the keepers, which would bring it the leap.
+                story.cluster.timeline().after(Micros.ofMillis(8), () -> {
+                    isCut = true;
+                    story.cluster.jumpClock(ahead.process(), Micros.ofSeconds(1));
+                    story.cluster.meshes().deliverLate(from, to, parcel);
+                });
+                return false;
             }
-            return isMended || isAttempt || apart.contains(from) || !apart.contains(to.server());
+            return isMended || !isCut || apart.contains(from) || !apart.contains(to.server());
         });
         var outcome = writer.hawser()
                 .runAsync(

@@ -28,7 +28,9 @@ class OneGroupTest {
 
     @Test
     void itNeedsNoOtherStoreAndAsksNoneForTheTime() {
-        List<Runnable> answers = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToLane.TimeKept);
+        List<Runnable> answers = Wiretap.keep(
+                story.cluster,
+                (to, message) -> message instanceof ToLane.TimeKept || message instanceof ToGroup.TimeKept);
         long earlier = commit(crane, "share0").time();
         story.passMillis(3_000);
         loseTheOtherStores();
@@ -63,24 +65,35 @@ class OneGroupTest {
     }
 
     @Test
-    void aGatewayThatHasNotHeardOfTheSecondGroupGetsNoAttemptThrough() {
+    void aGatewayThatHasNotHeardOfTheSecondGroupCommitsOnlyAboveThatGroupsTimes() {
         SimulatedClient late = connectToAGatewayThatMissesTheGrowth();
+        SimulatedClient other = connect(story.gateway(), "share1");
+        story.cluster.jumpClock(story.leaderOf("share1").process(), Micros.ofSeconds(60));
+        long earlier = commit(other, "share1").time();
 
-        assertThat(end(add(late, "share0"))).isInstanceOf(Outcome.Refused.class);
-        assertThat(crane.share("share0").counter("n").get(crane.hawser().snapshot()))
-                .isZero();
+        Outcome.Committed<?> later = commit(late, "share0");
+
+        assertThat(later.time()).isGreaterThan(earlier);
+        assertThat(later.attempts())
+                .as("the attempt without a round is turned back")
+                .isEqualTo(2);
     }
 
     @Test
-    void norDoesItResolveACommit() {
+    void itResolvesACommitOnlyAfterATimeRound() {
         SimulatedClient late = connectToAGatewayThatMissesTheGrowth();
         Outcome<?> outcome = commit(crane, "share0");
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.TimeKept);
 
         assertThat(end(late.hawser().resolveAsync(outcome.id()))).isInstanceOf(Resolution.Unknown.class);
+
+        mend.run();
+        story.passMillis(1_000);
+        assertThat(end(late.hawser().resolveAsync(outcome.id()))).isInstanceOf(Resolution.Committed.class);
     }
 
     @Test
-    void norDoesItCallAPositionInTheSecondGroupLost() {
+    void itDoesNotCallAPositionInTheSecondGroupLost() {
         SimulatedClient late = connectToAGatewayThatMissesTheGrowth();
         FeedReader feed = end(crane.hawser().feeds().create("billing", "*", Feed.Start.NOW));
         commit(connect(story.gateway(), "share1"), "share1");

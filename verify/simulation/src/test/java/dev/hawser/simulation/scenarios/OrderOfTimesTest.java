@@ -12,7 +12,7 @@ import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToGroup;
-import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -183,16 +183,17 @@ class OrderOfTimesTest {
     }
 
     @Test
-    void aGatewayThatHearsNoOtherStoresAnswerCommitsNothingThoughTheyHearIt() {
+    void aLeaderThatHearsNoOtherStoresAnswerCommitsNothingThoughTheyHearIt() {
         story.cluster.meshes().makeLate(ahead.id(), Micros.ofMillis(50));
         Wiretap.lose(
                 story.cluster,
                 (to, message) -> to.server() == ahead.id()
-                        && (message instanceof ToLane.TimeKept || message instanceof ToLane.TimeKeptVia));
+                        && message instanceof ToGroup.TimeKept kept
+                        && !kept.way().equals(List.of(ahead.id(), ahead.id())));
 
         assertRefused(first, "share2");
         assertThat(status(second).problems())
-                .anyMatch(problem -> problem.startsWith("gateway " + ahead.id() + " reaches no majority"));
+                .anyMatch(problem -> problem.startsWith("the leader of group 3 reaches no majority"));
     }
 
     @Test
@@ -219,12 +220,14 @@ class OrderOfTimesTest {
     void aCommitThatNoMajorityHasHeardOfIsNeitherConfirmedNorResolvedNorReadByACall() {
         story.passMillis(1_500);
         List<Runnable> mends = new ArrayList<>();
-        Wiretap.lose(story.cluster, (to, message) -> {
-            if (message instanceof ToGroup.Validate && mends.isEmpty()) {
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            boolean tells = from == ahead.id()
+                    && Wiretap.unpackForServer(to, parcel).stream()
+                            .anyMatch(message -> message instanceof ToServer.AskTime ask && ask.time() > 0);
+            if (tells && mends.isEmpty()) {
                 mends.add(story.cluster.network().partition(ahead.host()::equals, SimulatedServer::isServer));
-                story.cluster.jumpClock(ahead.process(), Micros.ofMillis(500));
             }
-            return false;
+            return true;
         });
         var writing = add(first, "share2");
         story.passMillis(200);
@@ -289,16 +292,18 @@ class OrderOfTimesTest {
         assertThat(commit(beside, "share0")).isGreaterThan(earlier);
     }
 
-    /** Its rounds still have a majority of the stores that it knows of, as those that were removed run on. */
+    /** Its rounds still have a majority of the keepers that it knows of, as those that were removed run on. */
     @Test
-    void aGatewayThatHasMissedChangesOfTheSetGetsNoAttemptThrough() {
+    void aLeaderThatHasMissedChangesOfTheSetGetsNoAttemptThrough() {
         List<SimulatedServer> spares = addSpares();
-        SimulatedServer stale = addGateway();
-        SimulatedClient late = connect(stale, "share1");
-        Runnable letItHear = Wiretap.starveOfDirectory(story.cluster, stale.id());
+        SimulatedClient late = connect(third, "share1");
+        Runnable letItHear = Wiretap.starveOfDirectory(story.cluster, behind.id());
         spares.forEach(spare ->
                 story.await(first.hawser().adminAsync("remove", Json.write(Order.forServer(spare.id())))));
-        awaitMembers(3);
+        story.cluster.await(
+                () -> third.catalog().storeSet().members().size() == 3,
+                Micros.ofSeconds(20),
+                () -> "the spares have left");
 
         assertRefused(late, "share1");
 
@@ -363,7 +368,9 @@ class OrderOfTimesTest {
         commit(first, "share2");
     }
 
+    /** All seven stores are then keepers. */
     private List<SimulatedServer> addSpares() {
+        story.await(first.hawser().adminAsync("keepers", Json.write(new Order.KeeperCount(7))));
         List<SimulatedServer> spares = Stream.generate(() -> story.cluster.addServer(true, false))
                 .limit(4)
                 .toList();

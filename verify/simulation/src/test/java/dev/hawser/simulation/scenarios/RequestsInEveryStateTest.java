@@ -67,7 +67,7 @@ class RequestsInEveryStateTest {
     private static final List<String> SHARES = List.of("yard/open", "yard/unopened", "old", "done");
 
     private static final String ALL_BUT_STATUS =
-            "shares indexes revocations colocations quotas create-index drop-index colocate drop-colocation set-quota drop-quota revoke move drain undrain reopen grow merge call-off-merge"
+            "shares indexes revocations colocations quotas create-index drop-index colocate drop-colocation set-quota drop-quota revoke move drain undrain reopen keepers grow merge call-off-merge"
                     + " start-read-only stop-read-only remove";
 
     private final Scenario story = new Scenario(3, 4, 2);
@@ -106,6 +106,7 @@ class RequestsInEveryStateTest {
         commands.put("drain", Order.forServer(4));
         commands.put("undrain", Order.forServer(4));
         commands.put("reopen", Map.of());
+        commands.put("keepers", new Order.KeeperCount(7));
         commands.put("grow", Order.forGroups(3));
         List.of("merge", "call-off-merge", "start-read-only", "stop-read-only")
                 .forEach(name -> commands.put(name, Map.of()));

@@ -113,6 +113,9 @@ final class InFlight {
 
     boolean rechecking;
 
+    /** How many votes have come with their leaders' word that their time is told. */
+    int toldVotes;
+
     /** Whether it takes room in its groups' windows. */
     boolean isLetThrough;
 

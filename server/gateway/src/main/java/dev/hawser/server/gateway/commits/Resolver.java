@@ -267,7 +267,7 @@ public final class Resolver {
             if (outcome != null && !concluded) {
                 concluded = true;
                 // Like a verdict, the news of a commit waits until later calls must get later times.
-                timeWait = rounds.tell(outcome.time(), () -> {
+                timeWait = rounds.tell(TimeRounds.ANY_GROUP, outcome.time(), () -> {
                     end();
                     answers.forEach(answer -> answer.accept(outcome));
                 });

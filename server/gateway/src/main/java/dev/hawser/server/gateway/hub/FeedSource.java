@@ -200,6 +200,7 @@ final class FeedSource {
                     source, new ToGroup.FedBy(next, progress.fed().index()));
         }
         source = next;
+        progress.setFollower(next);
         latePolls = 0;
     }
 

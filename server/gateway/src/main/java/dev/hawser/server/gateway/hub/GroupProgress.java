@@ -26,6 +26,8 @@ public final class GroupProgress {
     private final List<Alarm> alarms = new CopyOnWriteArrayList<>();
 
     private final AtomicLong wanted = new AtomicLong();
+    private final AtomicLong wantedOfFollower = new AtomicLong();
+    private volatile int follower;
     final AtomicBoolean pollRequested = new AtomicBoolean();
     private volatile ClosedTimes closed = ClosedTimes.NONE;
     private volatile Bookmark fed;
@@ -150,8 +152,23 @@ public final class GroupProgress {
      * @return whether the caller must ask
      */
     public boolean claimWant(long needed, long asked) {
-        long before = wanted.get();
-        return before < needed && (wanted.compareAndSet(before, asked) || claimWant(needed, asked));
+        return claim(wanted, needed, asked);
+    }
+
+    /** Returns the follower that feeds the hub, if the caller must ask it to hurry the steps up to the time, and otherwise 0. */
+    public int claimFollower(long time) {
+        int feeding = follower;
+        return feeding != 0 && claim(wantedOfFollower, time, time) ? feeding : 0;
+    }
+
+    private static boolean claim(AtomicLong highest, long needed, long asked) {
+        long before = highest.get();
+        return before < needed && (highest.compareAndSet(before, asked) || claim(highest, needed, asked));
+    }
+
+    /** Takes the follower that feeds the hub, or 0 for the leader. */
+    void setFollower(int server) {
+        follower = server;
     }
 
     /** Makes an alarm that runs the task on the loop. It lasts as long as the gateway, so a lane makes only one. */

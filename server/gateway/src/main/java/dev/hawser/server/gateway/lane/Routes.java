@@ -111,6 +111,14 @@ public final class Routes {
     public void want(GroupProgress[] groups, long time) {
         long nowMicros = loop.nowMicros();
         for (GroupProgress group : groups) {
+            // A follower hurries only for the votes that it passes on, and a view of several groups waits for the
+            // others too.
+            int follower = groups.length > 1 && group.closed().last() < time ? group.claimFollower(time) : 0;
+            if (follower != 0) {
+                courier.send(
+                        new Mailbox(follower, Mailbox.Kind.GROUP, group.group()),
+                        new ToGroup.Want(courier.self(), time));
+            }
             if (group.closed().last() < time && !group.isBusy(nowMicros)) {
                 // A pledge of the present costs the leader no more, and serves the next few commits as well. A sole
                 // group gives no pledges, and would log a batch.
@@ -140,6 +148,11 @@ public final class Routes {
 
     public boolean isUnreachable(int group) {
         return paths.leaders().group(group).isUnreachable();
+    }
+
+    /** See {@link Leaders.Group#lacksKeepers}. */
+    public boolean lacksKeepers(int group) {
+        return paths.leaders().group(group).lacksKeepers();
     }
 
     /** See {@link Leaders.Group#wasJustUnreachable}. */

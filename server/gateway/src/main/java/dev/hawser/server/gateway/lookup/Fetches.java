@@ -77,7 +77,12 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
                         var fetched = new ToProcess.Fetched(
                                 fetch.request(), share.id(), share.generation(), movedTo, cut.extract());
                         // A transaction's own commit puts it in the order of real time.
-                        order(fetch.latest() ? cut.extract().since() : 0, cut.storeSet(), fetched, answer);
+                        order(
+                                share.group(),
+                                fetch.latest() ? cut.extract().since() : 0,
+                                cut.storeSet(),
+                                fetched,
+                                answer);
                         return;
                     }
                     Problem why = ((ToHistory.Unreadable) reply).problem();
@@ -119,12 +124,12 @@ public record Fetches(Routes routes, TimeRounds rounds, Catalog catalog, Exchang
     }
 
     /** Answers once whatever begins later must get a higher time than what has been read. */
-    <T> void order(long time, int storeSet, T result, Answer<T> answer) {
+    <T> void order(int group, long time, int storeSet, T result, Answer<T> answer) {
         rounds.require(storeSet);
         if (time > 0 && rounds.lacksMajority()) {
             answer.fail(TimeRounds.NO_MAJORITY);
         } else {
-            rounds.tell(time, () -> answer.accept(result));
+            rounds.tell(group, time, () -> answer.accept(result));
         }
     }
 

@@ -160,15 +160,19 @@ public record Lookup(
                 .toList();
         int storeSet =
                 replies.stream().mapToInt(ToHistory.Holders::storeSet).max().orElseThrow();
+        int asked = replies.get(0).bookmark().group();
         StoreSet known = directory.layout().storeSet();
         if (index.isUnique()
                 || (directory.layout().groupCount() == 1 && !known.needsRounds() && storeSet <= known.version())) {
-            fetches.order(time, storeSet, hits, answer);
+            fetches.order(asked, time, storeSet, hits, answer);
             return;
         }
         // An object may have gone to a new share, in a group that has not been asked.
         new NewSharesCheck(
-                        fetches, reader, directory, answer.after(passed -> fetches.order(time, storeSet, hits, answer)))
+                        fetches,
+                        reader,
+                        directory,
+                        answer.after(passed -> fetches.order(asked, time, storeSet, hits, answer)))
                 .start(index, time);
     }
 }

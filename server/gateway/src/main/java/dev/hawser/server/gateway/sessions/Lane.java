@@ -109,7 +109,7 @@ public final class Lane {
         var routes = new Routes(number, loop, courier, shared.clock, paths, shared.hub, shared.meters);
         var counts = new Counts();
         var lateness = new Lateness(loop, tickMicros);
-        var rounds = new TimeRounds(routes, courier, shared.catalog, lateness);
+        var rounds = new TimeRounds(routes, courier, shared.catalog);
         var turns = new Turns(shared.settings, routes, rounds, counts, shared.memory, shared.seniorReaders);
         this.services = new Services(
                 shared.reception,
@@ -143,7 +143,7 @@ public final class Lane {
         return loop;
     }
 
-    /** See {@link TimeRounds#lacksMajority}. Any thread may ask. */
+    /** See {@link TimeRounds#lacksMajority()}. Any thread may ask. */
     public boolean lacksMajority() {
         return services.rounds().lacksMajority();
     }
@@ -241,6 +241,8 @@ public final class Lane {
             services.rounds().take(server, kept);
         } else if (message instanceof ToLane.TimeKeptVia kept) {
             services.rounds().take(kept);
+        } else if (message instanceof ToLane.RoundEnded ended) {
+            services.rounds().take(ended);
         } else if (message instanceof ToLane.Rechecked rechecked) {
             services.commits().take(rechecked);
         } else if (message instanceof ToLane.TurnReady ready) {

@@ -35,6 +35,7 @@ public final class FollowerFeeds {
     public static boolean takes(ToGroup message) {
         return message instanceof ToGroup.Follow
                 || message instanceof ToGroup.FedBy
+                || message instanceof ToGroup.Want
                 || message instanceof ToGroup.PassOn
                 || message instanceof ToGroup.PassAhead;
     }
@@ -45,11 +46,18 @@ public final class FollowerFeeds {
         } else if (message instanceof ToGroup.FedBy fedBy
                 && fedBy.source() != context.courier().self()) {
             feeds.stopFeeding(server);
+        } else if (message instanceof ToGroup.Want want) {
+            feeds.onWant(want);
         } else if (message instanceof ToGroup.PassOn passOn && tryHold(passOn.votes())) {
             held.add(passOn);
             passOn();
         } else if (message instanceof ToGroup.PassAhead ahead && tryHold(ahead.votes())) {
-            heldAhead.add(ahead);
+            // Votes that have waited for a time round come after those of later batches.
+            if (isSettled(ahead)) {
+                heldAhead.addFirst(ahead);
+            } else {
+                heldAhead.add(ahead);
+            }
             passOn();
         }
     }
@@ -77,16 +85,19 @@ public final class FollowerFeeds {
 
     private void passOn() {
         while (!heldAhead.isEmpty() && isSettled(heldAhead.element())) {
-            ToGroup.PassAhead ahead = heldAhead.remove();
-            heldBytes -= OVERHEAD_BYTES + ahead.votes().length();
-            if (holds(ahead)) {
-                send(new ToGroup.PassOn(state.index(), ahead.gateway(), ahead.lane(), ahead.votes()));
-            }
+            passOn(heldAhead.remove());
         }
         while (!held.isEmpty() && held.element().index() <= state.index()) {
             ToGroup.PassOn passOn = held.remove();
             heldBytes -= OVERHEAD_BYTES + passOn.votes().length();
             send(passOn);
+        }
+    }
+
+    private void passOn(ToGroup.PassAhead ahead) {
+        heldBytes -= OVERHEAD_BYTES + ahead.votes().length();
+        if (holds(ahead)) {
+            send(new ToGroup.PassOn(state.index(), ahead.gateway(), ahead.lane(), ahead.votes()));
         }
     }
 

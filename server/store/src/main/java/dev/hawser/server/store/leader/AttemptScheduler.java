@@ -182,7 +182,7 @@ final class AttemptScheduler implements Bundles.Host {
         turnBack(lane, id, Denial.Reason.MOVED);
     }
 
-    /** See {@link VoteRoutes#oldestStoreSet}. */
+    /** See {@link LeaderRounds#oldestStoreSet(GroupContext, GroupState)}. */
     int oldestStoreSet() {
         return voteRoutes.oldestStoreSet();
     }
@@ -206,7 +206,13 @@ final class AttemptScheduler implements Bundles.Host {
         int turnRequest = turns.requestOf(attempt.id());
         var id = AttemptId.of(attempt);
         Consumer<Vote> answer = vote -> {
-            context.courier().send(lane, voted(id, vote));
+            ToLane.Voted voted = voted(id, vote);
+            // A time beyond the log is a snapshot's, which the lane must judge, as a process may have made it up.
+            if (voted.votedTime() > state.last()) {
+                context.courier().send(lane, voted);
+            } else {
+                voteRoutes.sendDirectly(lane, voted);
+            }
             turns.leave(attempt.id(), turnRequest);
         };
         ToGroup.Check.Order order = message.order();
@@ -412,7 +418,7 @@ final class AttemptScheduler implements Bundles.Host {
         ToLane.Voted voted = voted(request.id, vote);
         for (Mailbox lane : request.lanes) {
             if (request.isRepeat) {
-                context.courier().send(lane, voted);
+                voteRoutes.sendDirectly(lane, voted);
             } else {
                 voteRoutes.send(lane, voted, request.ahead);
             }
@@ -490,6 +496,8 @@ final class AttemptScheduler implements Bundles.Host {
         public void onForeseen(Vote vote) {
             if ((vote instanceof Vote.Committed || (vote instanceof Vote.No && onLoss == null)) && !hasPartners()) {
                 ahead = voteRoutes.sendAhead(lanes.get(0), voted(id, vote));
+            } else if (hasPartners() && !(vote instanceof Vote.No)) {
+                voteRoutes.foresee(voted(id, vote));
             }
             boolean leavesNoMarks = vote instanceof Vote.Committed || vote instanceof Vote.No;
             if (leavesNoMarks && turns.release(Objects.requireNonNull(admitted))) {

@@ -32,7 +32,7 @@ public final class EndedLeader {
         rest = freeze();
         Bookmark end = state.bookmark(context.group());
         // It will never have an undecided attempt again, so it holds no other group's floor back.
-        var leading = new ToServer.Leading(context.group(), term, Long.MAX_VALUE, 0, 0, end.era(), end.index());
+        var leading = new ToServer.Leading(context.group(), term, Long.MAX_VALUE, 0, 0, end.era(), end.index(), false);
         context.sendToAllServers(leading);
         context.loop().every(context.paths().silence().tickMicros(), () -> context.sendToAllServers(leading));
     }

@@ -94,7 +94,7 @@ record FinalAnswers(GroupContext context, int group, GroupState state, Consumer<
     }
 
     private int storeSet() {
-        return Math.max(state.storeSetVersion(), context.roster().storeSet().oldest());
+        return LeaderRounds.oldestStoreSet(context, state);
     }
 
     private void toLane(int server, int lane, ToLane answer) {

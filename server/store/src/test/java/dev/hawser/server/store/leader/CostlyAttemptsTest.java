@@ -41,7 +41,7 @@ class CostlyAttemptsTest {
     private static final Guard UNSEALED = new Guard.Matches(BIG, Fields.of("seal", new byte[0]));
 
     private final ManualLoop loop = new ManualLoop();
-    private final GroupContext context = new LoneServer().contextOn(loop);
+    private final GroupContext context = new LoneServer().withSoleGroup().contextOn(loop);
     private final ScriptedGroup group = new ScriptedGroup();
     private final NotingReplica replica = new NotingReplica();
     private final Leader leader;
@@ -142,7 +142,7 @@ class CostlyAttemptsTest {
 
     private void submit(Attempt attempt) {
         leader.handle(
-                LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false, List.of(), 0, 0, Author.UNKNOWN));
+                LoneServer.ID, new ToGroup.Validate(0, List.of(1), attempt, false, List.of(), 0, 1, Author.UNKNOWN));
     }
 
     private void check(Attempt attempt) {
