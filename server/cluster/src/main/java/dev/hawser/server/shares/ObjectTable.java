@@ -180,6 +180,10 @@ public final class ObjectTable {
             ObjectTable.writeRecord(page, index, apart, out);
         }
 
+        boolean isBelow(Key key) {
+            return Page.compare(page, index, key.bytes(), 0, key.length()) < 0;
+        }
+
         boolean isAbove(KeptRecords.Kept kept) {
             return kept.compareKey(page, Page.keyStart(page, index), Page.objectStart(page, index)) < 0;
         }

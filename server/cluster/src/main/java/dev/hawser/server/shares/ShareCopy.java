@@ -45,24 +45,22 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         var rest = new KeyRange(from, KeyRange.ALL.to());
         ObjectTable.Walk present = objects.scan(rest);
         Cursor<Boolean> deleted = deletes.scan(rest);
-        Key object = present.next() ? present.key() : null;
+        boolean hasObject = present.next();
         Key delete = nextKey(deleted);
         ByteWriter out = new ByteWriter(4096).writeVarint(lastWrite).writeVarint(horizon);
         int headerBytes = out.size();
         int keyCount = 0;
-        while (object != null || delete != null) {
-            boolean isObject = delete == null || (object != null && object.compareTo(delete) < 0);
-            Key key = Objects.requireNonNull(isObject ? object : delete);
+        for (; hasObject || delete != null; keyCount++) {
+            boolean isObject = delete == null || (hasObject && present.isBelow(delete));
             if (out.size() > headerBytes && out.size() >= chunkBytes) {
-                return new Stretch(out.toArray(), keyCount, key);
+                return new Stretch(out.toArray(), keyCount, isObject ? present.key() : delete);
             } else if (isObject) {
                 present.writeRecord(out);
-                object = present.next() ? present.key() : null;
+                hasObject = present.next();
             } else {
-                writeDelete(out, key, deleted.time());
+                writeDelete(out, Objects.requireNonNull(delete), deleted.time());
                 delete = nextKey(deleted);
             }
-            keyCount++;
         }
         return new Stretch(out.toArray(), keyCount, null);
     }

@@ -207,8 +207,8 @@ public final class ShareObjects implements ShareView {
         return (long) objects().size() + (withDeletes ? deletes.size() : 0);
     }
 
-    /** Returns what {@link ShareCopy#stretchFrom} would for a copy of now, with or without its deletes. It freezes nothing. */
-    public synchronized ShareCopy.Stretch stretchFrom(Key from, int chunkBytes, boolean withDeletes) {
+    /** Returns what {@link ShareCopy#stretchFrom} would for a copy of now, with or without its deletes. It freezes no page. */
+    public ShareCopy.Stretch stretchFrom(Key from, int chunkBytes, boolean withDeletes) {
         if (!withDeletes || deletes.size() == 0) {
             return new ShareCopy(objects(), Tree.empty(), lastWrite, deletes.size() == 0 ? horizon : lastWrite)
                     .stretchFrom(from, chunkBytes);

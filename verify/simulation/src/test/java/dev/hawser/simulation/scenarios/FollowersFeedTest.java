@@ -76,6 +76,35 @@ class FollowersFeedTest {
         assertThat(of(ToHub.Latest.class)).isNotEmpty().allMatch(latest -> latest.from() == leader);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void aCopyComesFromTheFollowerThatFeedsTheHubOrFromTheLeaderIfThatIsSilent(boolean isSilent) {
+        crowd();
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        var late = new Writer(story, List.of("share1"), List.of(gateway));
+        story.passMillis(300);
+        sent.removeIf(sending -> sending.message() instanceof ToHub.CopyChunk);
+        int source = sources().getOrDefault(gateway.id(), leader);
+        story.cluster.meshes().tap((from, to, parcel) -> !isSilent
+                || to.server() == leader
+                || Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.AskCopy.class::isInstance));
+
+        story.await(late.client.open(List.of("share0")));
+        finish();
+        story.passMillis(100);
+
+        assertThat(source).isNotEqualTo(leader);
+        assertThat(of(ToHub.CopyChunk.class).filter(chunk -> chunk.to().server() == gateway.id()))
+                .isNotEmpty()
+                .allMatch(chunk -> chunk.from() == (isSilent ? leader : source));
+        Writer first = writers.get(0);
+        assertThat(late.share("share0").counter("0-0").get(late.client.hawser().snapshot()))
+                .isPositive()
+                .isEqualTo(first.share("share0").counter("0-0").get(first.client.hawser().snapshot()));
+    }
+
     @Test
     void aLoneWriterIsFedByTheLeaderAndGetsNoPledges() {
         Writer writer = writers.get(writers.size() - 1);

@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.Loop;
-import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.AskCopy;
 import dev.hawser.server.peers.ToHub.CopyChunk;
 import dev.hawser.server.shares.ShareObjects;
@@ -15,31 +14,38 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls copies of shares from one group's leader, a few at a time, so that a herd of opens cannot crowd out commits. */
+/**
+ * Pulls copies of shares from one group, a few at a time, so that a herd of opens cannot crowd out commits. The objects come from the replica
+ * that feeds the hub. A follower says nothing if it cannot serve a copy, and the leader is then asked.
+ */
 final class Copier {
     private static final int REPEAT_TICKS = 3;
     private static final int FIRST_PATIENCE_TICKS = 20;
     private static final int MAX_PATIENCE_TICKS = 80;
 
+    /** For so long after a follower's silence all copies come from the leader. One of an earlier release never answers. */
+    private static final int LEADER_ONLY_TICKS = 100;
+
     private final Loop loop;
     private final Loop copies;
-    private final Consumer<ToGroup> leader;
+    private final FeedSource source;
     private final CopyRoom room;
     private final Consumer<HeldShare> onLoaded;
     private final Consumer<HeldShare> onNoRoom;
     private final Deque<HeldShare> waiting = new ArrayDeque<>();
     private final List<Pull> pulls = new ArrayList<>();
+    private int leaderOnlyTicks;
 
     Copier(
             Loop loop,
             Loop copies,
-            Consumer<ToGroup> leader,
+            FeedSource source,
             CopyRoom room,
             Consumer<HeldShare> onLoaded,
             Consumer<HeldShare> onNoRoom) {
         this.loop = loop;
         this.copies = copies;
-        this.leader = leader;
+        this.source = source;
         this.room = room;
         this.onLoaded = onLoaded;
         this.onNoRoom = onNoRoom;
@@ -93,6 +99,7 @@ final class Copier {
     }
 
     void tick() {
+        leaderOnlyTicks = Math.max(0, leaderOnlyTicks - 1);
         pulls.forEach(Pull::tick);
         waiting.removeIf(HeldShare::isDiscarded);
         startMore();
@@ -122,6 +129,7 @@ final class Copier {
         /** They belong to the loop for copies while a chunk is being loaded. */
         private ShareObjects objects = new ShareObjects();
 
+        private int replica;
         private boolean isLoading;
         private long heldBytes;
         private long opening;
@@ -135,6 +143,7 @@ final class Copier {
 
         void restart() {
             copy = loop.random().nextLong();
+            replica = share.wanted() == AskCopy.Extent.OBJECTS && leaderOnlyTicks == 0 ? source.current() : FeedSource.LEADER;
             objects = new ShareObjects();
             isLoading = false;
             heldBytes = 0;
@@ -194,7 +203,10 @@ final class Copier {
                 return;
             }
             waitedTicks++;
-            if (nextChunk > 0 && waitedTicks >= patienceTicks) {
+            if (replica != FeedSource.LEADER && waitedTicks >= (nextChunk == 0 || replica != source.current() ? REPEAT_TICKS : patienceTicks)) {
+                leaderOnlyTicks = LEADER_ONLY_TICKS;
+                restart();
+            } else if (nextChunk > 0 && waitedTicks >= patienceTicks) {
                 // A slow network may need longer for a chunk than it was given.
                 patienceTicks = Math.min(2 * patienceTicks, MAX_PATIENCE_TICKS);
                 restart();
@@ -204,7 +216,7 @@ final class Copier {
         }
 
         private void ask() {
-            leader.accept(new AskCopy(
+            source.sendTo(replica, new AskCopy(
                     copy, share.tap().share(), share.tap().move(), share.firstIndex(), nextChunk, share.wanted()));
         }
     }

@@ -76,11 +76,19 @@ final class FeedSource {
         this.rewind = rewind;
     }
 
+    int current() {
+        return source;
+    }
+
     void send(ToGroup message) {
-        if (source == LEADER) {
+        sendTo(source, message);
+    }
+
+    void sendTo(int replica, ToGroup message) {
+        if (replica == LEADER) {
             replicas.sendToLeader(message);
         } else {
-            replicas.sendToFollower(source, message);
+            replicas.sendToFollower(replica, message);
         }
     }
 

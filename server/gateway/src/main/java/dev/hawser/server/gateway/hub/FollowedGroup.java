@@ -119,7 +119,7 @@ final class FollowedGroup {
         this.source = new FeedSource(loop, silence.tickMicros(), replicas, progress, this::onNewSource);
         this.cursor = new FeedCursor(source::send, loop.random().nextLong(1L << 62));
         this.loop = loop;
-        this.copier = new Copier(loop, copies, replicas::sendToLeader, room, this::onLoaded, this::onNoRoom);
+        this.copier = new Copier(loop, copies, source, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
     }
 

@@ -22,12 +22,15 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out copies of shares, to hubs and to the targets of moves, a small chunk for each request and one chunk at a time, so that commits go on in between.
  *
- * <p>A copy shares this leader's thread and network with the commits, and a hub would take all of both. So while the
+ * <p>A follower hands out copies too, to the hubs that it feeds. It only sends what it has, and leaves all other answers to the leader.
+ *
+ * <p>A copy shares this replica's threads and network with the commits, and a hub would take all of both. So while the
  * group is busy, all of them together get a fixed rate.
  *
  * <p>A frozen share keeps alive all that is overwritten later, and any number of hubs may be slow. So each chunk for a hub is cut from the
@@ -47,7 +50,9 @@ public final class Copies {
     private final Map<Long, OpenCopy> open = new LinkedHashMap<>();
     private final Set<OpenCopy> asked = new LinkedHashSet<>();
 
-    /** It counts on from the term, so that no two leaders give out the same. */
+    private final boolean isFollower;
+
+    /** It counts on from the term, or from a random number above all terms, so that no two give out the same. */
     private long latestOpening;
 
     private long fedBytes;
@@ -56,6 +61,16 @@ public final class Copies {
     private long servedBytes;
 
     public Copies(GroupContext context, GroupState state, FeedTail tail, int term) {
+        this(context, state, tail, term, false);
+    }
+
+    /** Hubs ask a follower only while its group is busy. */
+    static Copies ofFollower(GroupContext context, GroupState state, FeedTail tail) {
+        return new Copies(context, state, tail, context.loop().random().nextInt(1 << 30, Integer.MAX_VALUE), true);
+    }
+
+    private Copies(GroupContext context, GroupState state, FeedTail tail, int term, boolean isFollower) {
+        this.isFollower = isFollower;
         this.context = context;
         this.state = state;
         this.tail = tail;
@@ -71,6 +86,9 @@ public final class Copies {
 
     /** Opens a copy if the share is here by the move that the hub names. A state that has not seen that move must stay silent. */
     private void begin(int server, ToGroup.AskCopy ask) {
+        if (isFollower && !(isHere(ask) && ask.extent() == ToGroup.AskCopy.Extent.OBJECTS)) {
+            return;
+        }
         int group = context.group();
         Moves.Place place = state.moves().placeOf(ask.share());
         boolean arriving = place.stage() == Moves.Stage.ARRIVING;
@@ -193,6 +211,14 @@ public final class Copies {
     public void tick() {
         busy = fedBytes >= context.sizeOf(Size.BUSY_FEED_BYTES);
         fedBytes = 0;
+        dropLapsed();
+    }
+
+    boolean isIdle() {
+        return open.isEmpty();
+    }
+
+    void dropLapsed() {
         open.values()
                 .removeIf(copy -> context.nowMicros() - copy.askedAtMicros
                         > context.paths().silence().microsOf(LAPSE_TICKS));
@@ -201,25 +227,20 @@ public final class Copies {
     private void serve() {
         isServing = !asked.isEmpty();
         if (isServing) {
-            state.whenCaughtUp(context.loop(), this::serveOldest);
+            OpenCopy copy = asked.iterator().next();
+            copy.send(bytes -> onSent(copy, bytes));
         }
     }
 
-    private void serveOldest() {
-        isServing = false;
-        if (asked.isEmpty()) {
-            return;
-        }
-        OpenCopy copy = asked.iterator().next();
+    private void onSent(OpenCopy copy, int bytes) {
         asked.remove(copy);
-        copy.sentBytes = copy.send();
-        servedBytes += copy.sentBytes;
+        copy.sentBytes = bytes;
+        servedBytes += bytes;
         copy.sentAtMicros = context.nowMicros();
         if (copy.isOver()) {
-            open.remove(copy.id);
+            open.remove(copy.id, copy);
         }
-        isServing = true;
-        context.loop().schedule(1 + (busy ? copy.sentBytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
+        context.loop().schedule(1 + (busy || isFollower ? bytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
     }
 
     private abstract static class OpenCopy {
@@ -236,14 +257,16 @@ public final class Copies {
             this.to = to;
         }
 
-        /** Sends the chunk that has been asked for, which is the latest or the one after it, and returns its size. */
-        abstract int send();
+        /** Sends the chunk that has been asked for, which is the latest or the one after it, now or soon, and then tells its size. */
+        abstract void send(IntConsumer onSent);
 
         abstract boolean isOver();
     }
 
     /** A share as of an index, and the most that it can keep alive. */
     private record Version(ShareCopy share, long index, long heldBytes) {}
+
+    private record Cut(ShareCopy.Stretch stretch, long keysInShare) {}
 
     private final class HubCopy extends OpenCopy {
         private final int server;
@@ -270,31 +293,48 @@ public final class Copies {
         }
 
         @Override
-        int send() {
+        void send(IntConsumer onSent) {
             if (!isHere(ask)) {
                 nextKey = null;
                 // This tells the hub what has become of the share.
                 begin(server, ask);
-                return 0;
+                onSent.accept(0);
+            } else if (latest != null && askedNumber <= latestNumber) {
+                sendChunk(latest, onSent);
+            } else {
+                cut(Objects.requireNonNull(nextKey), onSent);
             }
-            if (latest == null || askedNumber > latestNumber) {
-                latest = cut(Objects.requireNonNull(nextKey));
-            }
-            context.sendToHub(server, latest);
-            return latest.data().length();
         }
 
-        private ToHub.CopyChunk cut(Key from) {
+        private void cut(Key from, IntConsumer onSent) {
+            if (latest != null && frozen == null && keysLeft <= 0 && isNextToFreeze()) {
+                freezeIfThereIsRoom();
+            }
+            int bytes = chunkBytes();
+            if (frozen != null) {
+                sendChunk(advance(from, frozen.share.stretchFrom(from, bytes), frozen.index), onSent);
+                return;
+            }
+            long index = state.index();
+            state.readInTurn(
+                    ask.share(),
+                    share -> new Cut(share.stretchFrom(from, bytes, hasDeletes), share.keyCount(hasDeletes)),
+                    context.loop(),
+                    cut -> {
+                        keysLeft = latest == null ? cut.keysInShare : keysLeft;
+                        sendChunk(advance(from, cut.stretch, index), onSent);
+                    });
+        }
+
+        private void freezeIfThereIsRoom() {
             ShareObjects share = state.share(ask.share());
-            keysLeft = latest == null ? share.keyCount(hasDeletes) : keysLeft;
-            if (frozen == null && keysLeft <= 0 && isNextToFreeze() && mayFreeze(share.heldBytes())) {
+            if (mayFreeze(share.heldBytes())) {
                 ShareCopy now = share.freeze();
                 frozen = new Version(hasDeletes ? now : now.withoutDeletes(), state.index(), share.heldBytes());
             }
-            long index = frozen != null ? frozen.index : state.index();
-            ShareCopy.Stretch stretch = frozen != null
-                    ? frozen.share.stretchFrom(from, chunkBytes())
-                    : share.stretchFrom(from, chunkBytes(), hasDeletes);
+        }
+
+        private ToHub.CopyChunk advance(Key from, ShareCopy.Stretch stretch, long index) {
             keysLeft -= stretch.keyCount();
             nextKey = stretch.next();
             latestNumber++;
@@ -308,6 +348,12 @@ public final class Copies {
                     state.eras().at(index),
                     from,
                     Slice.of(stretch.chunk()));
+        }
+
+        private void sendChunk(ToHub.CopyChunk chunk, IntConsumer onSent) {
+            latest = chunk;
+            context.sendToHub(server, chunk);
+            onSent.accept(chunk.data().length());
         }
 
         /** The oldest goes first, or one hub could lose every turn. One that has fallen silent holds nobody up. */
@@ -347,7 +393,7 @@ public final class Copies {
         }
 
         @Override
-        int send() {
+        void send(IntConsumer onSent) {
             if (askedNumber > latestNumber) {
                 latest = chunks.next();
                 latestNumber++;
@@ -363,7 +409,7 @@ public final class Copies {
                     pass.sealed(),
                     latest);
             context.courier().send(to, new ToGroup.Piece(id, piece));
-            return latest.length;
+            onSent.accept(latest.length);
         }
 
         @Override

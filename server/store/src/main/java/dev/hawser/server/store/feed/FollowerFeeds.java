@@ -10,7 +10,7 @@ import java.util.Deque;
 import java.util.function.BooleanSupplier;
 
 /**
- * What a follower does for gateways: it feeds them what it has applied, and passes the leader's votes on behind their entries.
+ * What a follower does for gateways: it feeds them what it has applied, gives them copies of shares, and passes the leader's votes on behind their entries.
  *
  * <p>It answers no question. It may be behind by any amount, so a bookmark that it lacks means nothing. The hub itself compares the eras.
  */
@@ -21,6 +21,7 @@ public final class FollowerFeeds {
     private final GroupContext context;
     private final GroupState state;
     private final Feeds feeds;
+    private final Copies copies;
     private final Deque<ToGroup.PassOn> held = new ArrayDeque<>();
     private final Deque<ToGroup.PassAhead> heldAhead = new ArrayDeque<>();
     private long heldBytes;
@@ -29,11 +30,13 @@ public final class FollowerFeeds {
         this.context = context;
         this.state = state;
         feeds = Feeds.ofFollower(context, state, tail, mayFeed);
+        copies = Copies.ofFollower(context, state, tail);
     }
 
     /** Tells whether the message is one that a follower takes. */
     public static boolean takes(ToGroup message) {
         return message instanceof ToGroup.Follow
+                || message instanceof ToGroup.AskCopy
                 || message instanceof ToGroup.FedBy
                 || message instanceof ToGroup.Want
                 || message instanceof ToGroup.PassOn
@@ -43,6 +46,8 @@ public final class FollowerFeeds {
     public void handle(int server, ToGroup message) {
         if (message instanceof ToGroup.Follow follow) {
             feeds.onFollow(server, follow, 0);
+        } else if (message instanceof ToGroup.AskCopy ask) {
+            copies.onAsk(server, ask);
         } else if (message instanceof ToGroup.FedBy fedBy
                 && fedBy.source() != context.courier().self()) {
             feeds.stopFeeding(server);
@@ -80,7 +85,8 @@ public final class FollowerFeeds {
     /** Forgets the hubs that have fallen silent, and tells whether any is left. */
     public boolean dropLapsedAndIsInUse() {
         feeds.dropLapsed();
-        return !feeds.isIdle() || !heldAhead.isEmpty();
+        copies.dropLapsed();
+        return !feeds.isIdle() || !copies.isIdle() || !heldAhead.isEmpty();
     }
 
     private void passOn() {

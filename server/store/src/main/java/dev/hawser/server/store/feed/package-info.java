@@ -12,7 +12,7 @@
  * it is <b>paced</b>: lanes send attempts every 4 ms, and batches are 2 ms apart, though an attempt with a turn waits
  * for neither. Grants travel with the votes. If it is paced, or six gateways send commits, or there are ten times as
  * many commits, it is <b>crowded</b>: hubs take the feed, and their lanes' votes, from followers. A follower feeds only
- * what it has applied, and answers no question. A hub leaves it if the feed is 20 ms late for a time that the leader
+ * what it has applied, gives those hubs their copies, and answers no question. A hub leaves it if the feed is 20 ms late for a time that the leader
  * has named, and then prefers any other follower for ten seconds.
  * It also prefers another if its own is often 10 ms late (journal/decisions/store/one-log-feeds.md). A new leader counts as crowded for a
  * second if the last one was. Votes to commit travel with their batch (journal/decisions/replication/counting-followers.md). Crowded or not, a sole

@@ -39,6 +39,8 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** All that a group's replicas agree on. Only an {@link Applier} changes that. */
@@ -158,6 +160,11 @@ public final class GroupState extends GroupView {
     /** Runs a task that needs {@link #share} and is in no hurry, either now or later on the group's loop, when it will hardly have to wait. */
     public void whenCaughtUp(Executor loop, Runnable task) {
         objects.whenCaughtUp(loop, task);
+    }
+
+    /** See {@link LaggingShares#readInTurn}. The group's thread never waits for it. */
+    public <T> void readInTurn(int share, Function<ShareObjects, T> reader, Executor loop, Consumer<T> taker) {
+        objects.readInTurn(share, reader, loop, taker);
     }
 
     IntMap<ShareObjects> shares() {

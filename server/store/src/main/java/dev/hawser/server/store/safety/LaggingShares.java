@@ -10,6 +10,8 @@ import dev.hawser.server.store.log.CommitCursor;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -130,6 +132,21 @@ final class LaggingShares {
             return;
         }
         tasks.add(1, () -> loop.execute(task));
+        tasks.askForHelp();
+    }
+
+    /** Reads a share as it is after all that has been applied so far, and has the loop take the result. If it lags, the helper does the reading. */
+    <T> void readInTurn(int id, Function<ShareObjects, T> reader, Executor loop, Consumer<T> taker) {
+        ShareObjects share = lagging(id);
+        if (tasks.weight() == 0) {
+            catchUp();
+            taker.accept(reader.apply(share));
+            return;
+        }
+        tasks.add(1, () -> {
+            T result = reader.apply(share);
+            loop.execute(() -> taker.accept(result));
+        });
         tasks.askForHelp();
     }
 
