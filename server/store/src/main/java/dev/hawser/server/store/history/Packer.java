@@ -2,20 +2,15 @@ package dev.hawser.server.store.history;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.kernel.history.HistoryRecord;
-import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.server.memory.Size;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.store.history.Packed.Source;
 import java.io.IOException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -41,8 +36,9 @@ final class Packer {
     private static final int VARYING_OF_BIRTH = 3;
     private static final int VARYING_OF_KEY = 3;
 
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int BLOCK_SLOTS = 1 << 10;
+    private static final long MIXER = 0x9E3779B97F4A7C15L;
+    private static final int BLOCK_SLOT_BITS = 10;
+    private static final int BLOCK_SLOTS = 1 << BLOCK_SLOT_BITS;
     private static final int MAX_FILE_SLOTS = 1 << 19;
 
     /** The file into which a block is about to go. */
@@ -60,8 +56,13 @@ final class Packer {
         int add(Block stored);
     }
 
-    /** A frame that the present block has spelled out, by its place in the plain records. */
-    private record Frame(int start, int length, long head, long tail, int code, int number) {}
+    // What is noted of a frame that the present block has spelled out: its first and last eight bytes, its length and code, and its
+    // number and place in the plain records.
+    private static final int HEAD = 0;
+    private static final int TAIL = 1;
+    private static final int SHAPE = 2;
+    private static final int PLACE = 3;
+    private static final int FRAME_WORDS = 4;
 
     private final int longValueBytes;
 
@@ -72,7 +73,7 @@ final class Packer {
     private final ChangeCursor change = new ChangeCursor();
     private final ByteWriter out = new ByteWriter();
     private final ByteWriter room = new ByteWriter();
-    private final Frame[] frames = new Frame[BLOCK_SLOTS];
+    private final long[] frames = new long[BLOCK_SLOTS * FRAME_WORDS];
     private final int[] valuesInBlock = new int[BLOCK_SLOTS];
 
     /** An entry has a value's hash above its offset in some file. */
@@ -81,6 +82,10 @@ final class Packer {
     /** The hash, the plain place and the packed place of each long value that the present block has in full. */
     private final ByteWriter longValues = new ByteWriter();
 
+    /** The slots of {@link #frames} that the present block has filled. */
+    private final int[] usedSlots = new int[BLOCK_SLOTS];
+
+    private int usedSlotCount;
     private int frameCount;
 
     /** Takes the room for the table of values, and what tells whether all servers that may open this folder can unpack. */
@@ -110,13 +115,16 @@ final class Packer {
             file.add(block);
             return;
         }
-        List<HistoryRecord> all = HistoryRecord.readAll(records);
         int checksum = Block.checksum(records.array(), records.offset(), records.length());
-        new Packed(records.length(), checksum, TimesOfDay.of(all)).write(out.rewind());
-        Arrays.fill(frames, null);
+        new Packed(records.length(), checksum, TimesOfDay.NONE).write(out.rewind());
+        while (usedSlotCount > 0) {
+            frames[usedSlots[--usedSlotCount] + SHAPE] = 0;
+        }
         frameCount = 0;
         longValues.rewind();
-        new Cutter(records, file).cutAll(all);
+        TimesOfDay times = new Cutter(records, file).cutAll();
+        // The head has the same length with any times.
+        new Packed(records.length(), checksum, times).write(ByteWriter.on(out.array()));
         boolean isShorter = out.size() < records.length();
         int offset = file.add(isShorter ? new Block(block.summary(), out.toSlice()) : block);
         for (ByteReader in = longValues.toSlice().reader(); in.hasMore(); ) {
@@ -148,34 +156,48 @@ final class Packer {
             done = records.offset();
         }
 
-        void cutAll(List<HistoryRecord> all) throws IOException {
-            for (HistoryRecord record : all) {
-                int end = record.bytes().offset() + record.bytes().length();
+        TimesOfDay cutAll() throws IOException {
+            long earliestMicros = Long.MAX_VALUE;
+            long latestMicros = Long.MIN_VALUE;
+            int last = records.offset() + records.length();
+            for (int start = records.offset(); start < last; ) {
+                in.startOn(plain, start, last);
+                int length = in.readFixed32();
+                in.skip(length);
+                int end = in.position();
+                long micros = cutHead(end - length, end);
+                earliestMicros = Math.min(earliestMicros, micros);
+                latestMicros = Math.max(latestMicros, micros);
                 try {
-                    cutHead(record.bytes().offset(), end);
-                    for (int next = record.changesStart(); next < end; ) {
+                    for (int next = in.position(); next < end; ) {
                         next = cutChange(next, end);
                     }
                 } catch (MalformedException unknownForm) {
                     // The history must keep whatever was committed, so the rest stays as it is.
                     cut(done, end);
                 }
+                start = end;
             }
-            int end = records.offset() + records.length();
-            cut(end, end);
+            cut(last, last);
             change.release();
+            return new TimesOfDay(earliestMicros, latestMicros);
         }
 
-        private void cutHead(int start, int end) throws IOException {
-            int time = start + Integer.BYTES;
-            in.startOn(plain, time, end);
+        /** Passes over what a {@code HistoryRecord} has between its length and its changes, and returns its time of day. */
+        private long cutHead(int start, int end) throws IOException {
+            in.startOn(plain, start, end);
             in.readVarint();
-            cut(time, time + VARYING_OF_TIME);
+            cut(start, start + VARYING_OF_TIME);
             in.readVarint();
             int origin = in.position();
             in.skip(Long.BYTES);
             in.readVarint();
             cut(origin, Math.min(in.position(), origin + Long.BYTES + VARYING_OF_BIRTH));
+            in.readVarint();
+            long micros = in.readSigned();
+            in.skipBytes();
+            in.skipBytes();
+            return micros;
         }
 
         /** Returns where the change ends. */
@@ -197,13 +219,14 @@ final class Packer {
         }
 
         private void cutObject(int start, int end) throws IOException {
-            in.startOn(plain, start, end);
-            for (int fields = 0; in.hasMore() && fields < MAX_FIELDS; fields++) {
-                in.skipBytes();
-                cut(in.skipBytes(), in.position());
+            int next = start;
+            for (int fields = 0; next < end && fields < MAX_FIELDS; fields++) {
+                long value = Bytes.extentAt(plain, Bytes.endOf(Bytes.extentAt(plain, next, end)), end);
+                next = Bytes.endOf(value);
+                cut(Bytes.startOf(value), next);
             }
-            if (in.hasMore()) {
-                cut(in.position(), end);
+            if (next < end) {
+                cut(next, end);
             }
         }
 
@@ -243,28 +266,24 @@ final class Packer {
             int length = from - start;
             int code = Packed.codeOf(to - from, source);
             // Most frames are so short that these two numbers are all of them.
-            long head = wordAt(start, length);
-            long tail = length > Long.BYTES ? wordAt(from - Long.BYTES, Long.BYTES) : 0;
-            int slot = KeyHash.of(31 * (31 * head + tail) + code) & (BLOCK_SLOTS - 1);
-            Frame known = frames[slot];
-            if (known != null
-                    && known.head == head
-                    && known.tail == tail
-                    && known.code == code
-                    && known.length == length
-                    && (length <= 2 * Long.BYTES || isAt(known.start, start, from))) {
-                return out.writeVarint(known.number);
+            long head = length == 0 ? 0 : Bytes.wordAt(plain, start, length);
+            long tail = length > Long.BYTES ? Bytes.wordAt(plain, from - Long.BYTES, Long.BYTES) : 0;
+            long shape = (long) (length + 1) << Integer.SIZE | Integer.toUnsignedLong(code);
+            int slot = (int) ((31 * (31 * head + tail) + code) * MIXER >>> (Long.SIZE - BLOCK_SLOT_BITS)) * FRAME_WORDS;
+            if (frames[slot + SHAPE] == shape
+                    && frames[slot + HEAD] == head
+                    && frames[slot + TAIL] == tail
+                    && (length <= 2 * Long.BYTES || isAt((int) frames[slot + PLACE], start, from))) {
+                return out.writeVarint(frames[slot + PLACE] >>> Integer.SIZE);
             }
-            frames[slot] = new Frame(start, length, head, tail, code, ++frameCount);
+            if (frames[slot + SHAPE] == 0) {
+                usedSlots[usedSlotCount++] = slot;
+            }
+            frames[slot + HEAD] = head;
+            frames[slot + TAIL] = tail;
+            frames[slot + SHAPE] = shape;
+            frames[slot + PLACE] = (long) ++frameCount << Integer.SIZE | start;
             return out.writeVarint(0).writeBytes(plain, start, from).writeVarint(code);
-        }
-
-        /** Returns the first eight of some bytes, or all if they are fewer. */
-        private long wordAt(int start, int length) {
-            long word = start <= plain.length - Long.BYTES
-                    ? (long) LONGS.get(plain, start)
-                    : (long) LONGS.get(Arrays.copyOfRange(plain, start, start + Long.BYTES), 0);
-            return length >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * length)) - 1);
         }
 
         private boolean isAt(int place, int from, int to) {
