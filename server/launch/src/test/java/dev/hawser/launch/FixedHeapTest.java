@@ -26,6 +26,13 @@ class FixedHeapTest {
                 .containsExactly("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch");
     }
 
+    @Test
+    void allCoresTouchTheHeapUnlessAnOperatorHasCountedTheThreads() {
+        assertThat(options(NEW, HugePages.FOR_PRIVATE_MEMORY)).anyMatch(option -> option.contains("ParallelGCThreads"));
+        assertThat(options(NEW, HugePages.FOR_PRIVATE_MEMORY, "-XX:ConcGCThreads=40"))
+                .noneMatch(option -> option.contains("ParallelGCThreads"));
+    }
+
     private static List<String> options(Jdk jdk, HugePages hugePages, String... given) {
         return FixedHeap.options(jdk, hugePages, 2048, List.of(given));
     }

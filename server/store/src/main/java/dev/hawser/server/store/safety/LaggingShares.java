@@ -26,8 +26,6 @@ final class LaggingShares {
     /** So many bytes of commits take a few milliseconds, which is then the longest wait for catching up. */
     private static final int MAX_LAG_BYTES = 512 << 10;
 
-    private static final int MAX_REPLAY_LAG_BYTES = 4 << 20;
-
     /** Only the group's thread changes this map, and only when it has caught up. */
     private final IntMap<ShareObjects> byId = new IntMap<>();
 
@@ -65,7 +63,7 @@ final class LaggingShares {
     void catchUp() {
         tasks.reduceTo(0);
         if (replay != null) {
-            replay.reduceTo(0);
+            replay.catchUp();
         }
     }
 
@@ -153,7 +151,7 @@ final class LaggingShares {
     void beginBatch(long previousIndex, long lastBefore, long batchIndex, long timeOfDayMicros) {
         if (recorder.hasRecorded(previousIndex, batchIndex) == (replay == null)) {
             catchUp();
-            replay = replay == null ? new ParallelReplay(byId, helpers) : null;
+            replay = replay == null ? new ParallelReplay(byId, helpers, ParallelReplay.WINDOW_BYTES) : null;
         }
         if (replay != null) {
             return;
@@ -196,7 +194,7 @@ final class LaggingShares {
 
     void endBatch(long batchIndex, long settled, int expectedGroups) {
         if (replay != null) {
-            replay.reduceTo(MAX_REPLAY_LAG_BYTES);
+            replay.endBatch();
             return;
         }
         then(() -> {
