@@ -528,6 +528,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A move that cannot fit makes the whole cluster refuse writes](a-move-makes-the-cluster-refuse-writes.md) | none | broken promise | fixed |
 | [A move to another gateway threw away an answer that was on its way](a-move-throws-an-answer-away.md) | K30 | broken promise | open, without a test |
 | [Against a 0.3.0 cluster, a new client blamed the address or TLS](a-new-client-does-not-name-the-old-version.md) | a tester | broken promise | fixed |
+| [A consumer that is created on full disks can miss its first commits](a-new-consumer-on-full-disks-misses-its-first-commits.md) | a test | broken promise | fixed |
 | [One key with a new enum constant made a whole map unusable for the old release](a-new-enum-constant-in-a-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [A lease whose holder dies just after the acquire lasts up to 10 s too long](a-new-lease-outlives-its-dead-holder.md) | none | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |

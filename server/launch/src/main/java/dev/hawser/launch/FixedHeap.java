@@ -27,7 +27,8 @@ public final class FixedHeap {
         List<String> options = new ArrayList<>(Jdk.SHENANDOAH);
         // The JVM would refuse to start with fewer of these than of the concurrent ones.
         if (given.stream().noneMatch(option -> option.contains("GCThreads="))) {
-            options.add("-XX:ParallelGCThreads=" + Math.min(MOST_TOUCHING_THREADS, Runtime.getRuntime().availableProcessors()));
+            options.add("-XX:ParallelGCThreads="
+                    + Math.min(MOST_TOUCHING_THREADS, Runtime.getRuntime().availableProcessors()));
         }
         options.addAll(List.of("-XX:ShenandoahInitFreeThreshold=35", "-XX:MetaspaceSize=128m"));
         return options;

@@ -59,6 +59,7 @@ final class Checkpointer {
     private boolean awaited;
 
     private boolean spoiled;
+    private boolean isShortOfRoom;
     private long servingUntilMicros;
     private long restsUntilMicros;
     private int piecesBeingRead;
@@ -110,7 +111,7 @@ final class Checkpointer {
         }
         if (state == State.WRITING) {
             files.hurryThrough(
-                    isUrgent() || holdsUpLog()
+                    isUrgent() || isShortOfRoom
                             ? Long.MAX_VALUE
                             : WRITING_FACTOR * (player.appliedBytes() - appliedBytesAtWriting));
         }
@@ -241,6 +242,8 @@ final class Checkpointer {
         state = State.WRITING;
         long appliedBytes = player.appliedBytes();
         appliedBytesAtWriting = appliedBytes;
+        // While it is written, the heap holds more log, and the old versions of what that changes.
+        isShortOfRoom = machine.roomForLongerLog() < logBytes() + newest.sizeBytes();
         long droppedBytes = machine.droppedBytes();
         files.write(
                 player.checkpointHeader(),

@@ -87,9 +87,11 @@ class FollowersFeedTest {
         story.passMillis(300);
         sent.removeIf(sending -> sending.message() instanceof ToHub.CopyChunk);
         int source = sources().getOrDefault(gateway.id(), leader);
-        story.cluster.meshes().tap((from, to, parcel) -> !isSilent
-                || to.server() == leader
-                || Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.AskCopy.class::isInstance));
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> !isSilent
+                        || to.server() == leader
+                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.AskCopy.class::isInstance));
 
         story.await(late.client.open(List.of("share0")));
         finish();
@@ -102,7 +104,9 @@ class FollowersFeedTest {
         Writer first = writers.get(0);
         assertThat(late.share("share0").counter("0-0").get(late.client.hawser().snapshot()))
                 .isPositive()
-                .isEqualTo(first.share("share0").counter("0-0").get(first.client.hawser().snapshot()));
+                .isEqualTo(first.share("share0")
+                        .counter("0-0")
+                        .get(first.client.hawser().snapshot()));
     }
 
     @Test

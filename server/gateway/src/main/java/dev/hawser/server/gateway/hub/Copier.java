@@ -143,7 +143,9 @@ final class Copier {
 
         void restart() {
             copy = loop.random().nextLong();
-            replica = share.wanted() == AskCopy.Extent.OBJECTS && leaderOnlyTicks == 0 ? source.current() : FeedSource.LEADER;
+            replica = share.wanted() == AskCopy.Extent.OBJECTS && leaderOnlyTicks == 0
+                    ? source.current()
+                    : FeedSource.LEADER;
             objects = new ShareObjects();
             isLoading = false;
             heldBytes = 0;
@@ -203,7 +205,8 @@ final class Copier {
                 return;
             }
             waitedTicks++;
-            if (replica != FeedSource.LEADER && waitedTicks >= (nextChunk == 0 || replica != source.current() ? REPEAT_TICKS : patienceTicks)) {
+            if (replica != FeedSource.LEADER
+                    && waitedTicks >= (nextChunk == 0 || replica != source.current() ? REPEAT_TICKS : patienceTicks)) {
                 leaderOnlyTicks = LEADER_ONLY_TICKS;
                 restart();
             } else if (nextChunk > 0 && waitedTicks >= patienceTicks) {
@@ -216,8 +219,15 @@ final class Copier {
         }
 
         private void ask() {
-            source.sendTo(replica, new AskCopy(
-                    copy, share.tap().share(), share.tap().move(), share.firstIndex(), nextChunk, share.wanted()));
+            source.sendTo(
+                    replica,
+                    new AskCopy(
+                            copy,
+                            share.tap().share(),
+                            share.tap().move(),
+                            share.firstIndex(),
+                            nextChunk,
+                            share.wanted()));
         }
     }
 }

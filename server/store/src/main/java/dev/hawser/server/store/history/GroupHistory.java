@@ -55,6 +55,9 @@ final class GroupHistory {
 
     private long appliedThrough;
 
+    /** How far the replica has got. A store that keeps nothing must still say so, or it would not count as dropping the history. */
+    private @Nullable Summary appliedEnd;
+
     /** The blocks that it has had without a break since it was loaded. */
     private volatile Stretch loaded = new Stretch(0, 0);
 
@@ -154,8 +157,9 @@ final class GroupHistory {
     /** Notes how far the replica has got, whether or not its blocks could be kept. */
     void noteApplied(Summary last) {
         appliedThrough = last.through();
+        appliedEnd = last.end();
         if (last.through() > (idle == null ? writtenThrough() : idle.through())) {
-            idle = last.end();
+            idle = appliedEnd;
         }
     }
 
@@ -330,6 +334,8 @@ final class GroupHistory {
                 .forEach(segment -> extend(runs, segment.summary()).segments.add(segment));
         if (idle != null) {
             extend(runs, idle);
+        } else if (runs.isEmpty() && appliedEnd != null) {
+            extend(runs, appliedEnd);
         }
         if (afterEnd != null) {
             extend(runs, afterEnd);

@@ -56,7 +56,8 @@ final class Packer {
         int add(Block stored);
     }
 
-    // What is noted of a frame that the present block has spelled out: its first and last eight bytes, its length and code, and its
+    // What is noted of a frame that the present block has spelled out: its first and last eight bytes, its length and
+    // code, and its
     // number and place in the plain records.
     private static final int HEAD = 0;
     private static final int TAIL = 1;

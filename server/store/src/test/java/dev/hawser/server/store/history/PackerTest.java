@@ -14,6 +14,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Disk;
 import dev.hawser.replication.world.FileDisk;
 import dev.hawser.server.memory.Sizes;
+import dev.hawser.server.peers.Coverage;
 import dev.hawser.server.peers.Coverage.Hole;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -97,6 +98,24 @@ class PackerTest {
 
         assertThat((double) plainBytes() / storedBytes()).isBetween(3.5, (double) Packer.MAX_RATIO);
         assertThat(allOf(history)).isEqualTo(encoded(written));
+    }
+
+    @Test
+    void aHistoryThatKeepsNothingStillSaysHowFarItsGroupHasCome() throws IOException {
+        Block dropped = batch(1, record -> addUpdate(record, bytes(10)));
+        history.noteApplied(dropped.summary());
+        history.sync();
+        assertThat(history.spans())
+                .extracting(Coverage.Span::through)
+                .containsExactly(dropped.summary().through());
+
+        Block kept = batch(1, record -> addUpdate(record, bytes(10)));
+        history.add(List.of(kept));
+        history.noteApplied(kept.summary());
+        history.dropOldest();
+        assertThat(history.spans())
+                .extracting(Coverage.Span::through)
+                .containsExactly(kept.summary().through());
     }
 
     @Test

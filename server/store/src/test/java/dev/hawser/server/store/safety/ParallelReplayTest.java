@@ -11,6 +11,7 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
@@ -22,7 +23,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.hawser.server.peers.AttemptId;
 
 /** A replay gives each share the bytes that it would have had from the commits in their order. */
 class ParallelReplayTest {
@@ -42,13 +42,14 @@ class ParallelReplayTest {
         }
         ExecutorService thread = Executors.newSingleThreadExecutor();
         try {
-            var replay = new ParallelReplay(replayed, List.<Executor>of(thread, task -> {}, Runnable::run), windowBytes);
+            var replay =
+                    new ParallelReplay(replayed, List.<Executor>of(thread, task -> {}, Runnable::run), windowBytes);
             for (int batch = 1; batch <= 3_000; batch++) {
                 play(replay);
                 if (batch % 1_000 == 0 || batch % 1_000 == 1) {
                     replay.catchUp();
-                    expected.forEach((id, share) -> assertThat(chunksOf(replayed.get(id)))
-                            .containsExactlyElementsOf(chunksOf(share)));
+                    expected.forEach((id, share) ->
+                            assertThat(chunksOf(replayed.get(id))).containsExactlyElementsOf(chunksOf(share)));
                 }
             }
         } finally {
@@ -87,7 +88,12 @@ class ParallelReplayTest {
             }
         }
         new Command.Committed(
-                        new AttemptId(id, 1, 0), time, Acknowledgement.NONE, List.of(1), Author.UNKNOWN, entries.toSlice())
+                        new AttemptId(id, 1, 0),
+                        time,
+                        Acknowledgement.NONE,
+                        List.of(1),
+                        Author.UNKNOWN,
+                        entries.toSlice())
                 .write(out);
     }
 
