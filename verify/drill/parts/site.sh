@@ -20,7 +20,7 @@ empty_data 1 2 3
 init 1 --zones 2=b,3=c --for-restore
 start 1 2 3
 await 60 hawser restore old-backup
-whole
+sees "billing. has missed commits" hawser status
 hawser backup --follow new-backup >follow.log 2>&1 &
 await 60 hawser restore --check new-backup
 
@@ -35,6 +35,7 @@ step "It goes on with the new cluster"
 start=$(says "accept the gap" hawser changes --consumer billing --until-now 'clerk/*' | grep -oE '[0-9a-f]{16}-[0-9a-f]{64}')
 echo '{"share":"clerk/new","collection":"tallies","key":"last","value":1}' | hawser import -
 says clerk/new hawser changes --consumer billing --until-now --after "$start" 'clerk/*' >/dev/null
+whole
 
 start_bench --warmup 15s --duration 2s # It first audits the data that it finds.
 await_verdict
