@@ -30,5 +30,6 @@ step "An application of the old cluster is told"
 sees "not the cluster" cat clerk.log
 [[ $(hawser get clerk/left tallies last | jq .number) == "$left" ]]
 
+rm load.token # A restore revokes it.
 start_bench --warmup 15s --duration 2s # It first audits the data that it finds.
 await_verdict

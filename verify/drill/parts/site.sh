@@ -37,5 +37,6 @@ echo '{"share":"clerk/new","collection":"tallies","key":"last","value":1}' | haw
 says clerk/new hawser changes --consumer billing --until-now --after "$start" 'clerk/*' >/dev/null
 whole
 
+rm load.token # A restore revokes it.
 start_bench --warmup 15s --duration 2s # It first audits the data that it finds.
 await_verdict

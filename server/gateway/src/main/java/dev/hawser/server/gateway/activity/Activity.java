@@ -20,8 +20,8 @@ import java.util.Set;
 /**
  * What the sessions of one lane have done in the last minute, in slices of five seconds. It is used on the lane's loop.
  *
- * <p>Commits, bytes and denials are counted exactly. A lane does not decode what it passes on, so it finds the writers of keys in a sample,
- * which gets thinner as the load rises.
+ * <p>Commits, bytes and denials are counted exactly. A lane does not decode what it passes on, so it finds the writers of keys in a {@link
+ * Sample}, and their losers likewise.
  */
 public final class Activity {
     private static final long SLICE_MICROS = Micros.ofSeconds(5);
@@ -31,13 +31,8 @@ public final class Activity {
     private static final int MOST_CONTENDED = 512;
     private static final int MOST_SAMPLED_BYTES = 64 << 10;
 
-    /** The sample is halved whenever so much of it has been decoded in one slice. */
-    private static final int SAMPLE_BYTES = 128 << 10;
-
-    /** What a sample costs beyond its size. */
-    private static final int BYTES_PER_SAMPLE = 256;
-
-    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+    /** So much of a commit takes as long to decode as a small one takes to count. */
+    private static final int BYTES_PER_COST = 2 << 10;
 
     private record Place(int share, Key key) {}
 
@@ -48,35 +43,27 @@ public final class Activity {
     private long presentNumber;
     private Set<Place> contended = new HashSet<>();
     private Set<Place> contendedBefore = Set.of();
-    private long commits;
-    private int sampleOneIn = 1;
-    private long sampledBytes;
+    private final Sample writers = new Sample();
+    private final Sample losers = new Sample();
 
     public void onCommit(String identity, String label, EncodedParts parts) {
         var actor = new Actor(identity, label);
         int bytes = parts.encoded().length();
         present.addSender(actor, 1, bytes, 0);
-        // Taking every so many would always miss one of two transactions that alternate.
-        long draw = (++commits * GOLDEN_RATIO) >>> Integer.SIZE;
-        if (draw * sampleOneIn >>> Integer.SIZE == 0 && bytes <= MOST_SAMPLED_BYTES && !parts.writeNothing()) {
-            countWrites(actor, parts);
-            sampledBytes += BYTES_PER_SAMPLE + bytes;
-            if (sampledBytes > SAMPLE_BYTES) {
-                sampledBytes = 0;
-                sampleOneIn *= 2;
-            }
+        int weight = bytes > MOST_SAMPLED_BYTES || parts.writeNothing() ? 0 : writers.weigh(1 + bytes / BYTES_PER_COST);
+        if (weight > 0) {
+            countWrites(actor, parts, weight);
         }
     }
 
-    private void countWrites(Actor actor, List<Part> parts) {
+    private void countWrites(Actor actor, List<Part> parts, int weight) {
         Set<Place> written = new HashSet<>();
         for (Part part : parts) {
             for (Write write : part.writes()) {
                 var place = new Place(part.share(), write.key());
                 boolean isContended = contended.contains(place) || contendedBefore.contains(place);
                 if ((isContended || written.size() < MOST_KEYS_OF_A_TRANSACTION) && written.add(place)) {
-                    present.add(new KeyUse(
-                            place.share, place.key, actor, 0, 0, sampleOneIn, isContended ? sampleOneIn : 0));
+                    present.add(new KeyUse(place.share, place.key, actor, 0, 0, weight, isContended ? weight : 0));
                 }
             }
         }
@@ -85,20 +72,25 @@ public final class Activity {
     public void onDenial(String identity, String label, Denial denial) {
         var actor = new Actor(identity, label);
         present.addSender(actor, 0, 0, 1);
-        if (denial.reason().isRival() && denial.share() != 0) {
-            noteContention(new KeyUse(denial.share(), denial.key(), actor, 1, 0, 0, 0));
+        int weight = denial.reason().isRival() && denial.share() != 0 ? losers.weigh(1) : 0;
+        if (weight > 0) {
+            noteContention(new KeyUse(denial.share(), denial.key(), actor, weight, 0, 0, 0));
         }
     }
 
     /** The writers of a hot key ask for turns before they lose, and a request does not say which of its keys is the busy one. */
     public void onTurnAsked(String identity, ToGateway.AskTurn ask) {
+        int weight = losers.weigh(1);
+        if (weight == 0) {
+            return;
+        }
         String label = ask.label();
         var actor = new Actor(identity, label.substring(0, Math.min(label.length(), ToGateway.Submit.MAX_LABEL_CHARS)));
         List<Claim> claims = ask.claims().subList(0, Math.min(ask.claims().size(), MOST_KEYS_OF_A_TRANSACTION));
         for (int next = 0; next < claims.size(); next++) {
             Claim claim = claims.get(next);
             if (!isAmong(claim.share(), claim.span(), claims.subList(0, next))) {
-                noteContention(new KeyUse(claim.share(), claim.span().from(), actor, 0, 1, 0, 0));
+                noteContention(new KeyUse(claim.share(), claim.span().from(), actor, 0, weight, 0, 0));
             }
         }
     }
@@ -128,8 +120,8 @@ public final class Activity {
             present = new Tallies();
             contendedBefore = contended;
             contended = new HashSet<>();
-            sampleOneIn = Math.max(1, sampleOneIn / 4);
-            sampledBytes = 0;
+            writers.beginSlice();
+            losers.beginSlice();
         }
     }
 

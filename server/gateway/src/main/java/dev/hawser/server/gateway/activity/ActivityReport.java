@@ -12,11 +12,11 @@ public record ActivityReport(List<Sender> senders, List<KeyUse> keys) {
     public record Sender(Actor actor, long commits, long bytes, long denials) {}
 
     /**
-     * What one actor has done with one key.
+     * What one actor has done with one key, as estimated from a sample.
      *
      * @param losses its attempts that were denied for the key
      * @param waits the turns that it has asked for on this key, perhaps for the sake of another
-     * @param writes its commits that wrote the key, as estimated from a sample
+     * @param writes its commits that wrote the key
      * @param contendedWrites those of them that came while somebody at the same lane lost or waited there
      */
     public record KeyUse(int share, Key key, Actor actor, long losses, long waits, long writes, long contendedWrites) {}

@@ -136,8 +136,8 @@ final class Session implements Caller, Fetches.Reader {
         if (message instanceof ToGateway.Submit submit) {
             submit(submit, bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
-            services.counts().activity.onTurnAsked(identity.name(), ask);
             services.turns().ask(turnTaker, ask, bytes);
+            services.counts().activity.onTurnAsked(identity.name(), ask);
         } else if (message instanceof ToGateway.AskTurnIfDenied ask) {
             services.turns().askIfDenied(turnTaker, ask);
         } else if (message instanceof ToGateway.TimeLeft left) {

@@ -41,7 +41,7 @@ class ActivityTest {
         assertThat(minute.keys())
                 .filteredOn(use -> use.key().equals(CRANE))
                 .satisfiesExactlyInAnyOrder(
-                        loser -> assertThat(loser.losses()).isEqualTo(ROUNDS / 10),
+                        loser -> assertThat(loser.losses()).isBetween(ROUNDS / 20L, ROUNDS / 5L),
                         winner -> assertThat(winner.writes()).isBetween(ROUNDS / 20L, ROUNDS / 5L));
     }
 
