@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +42,7 @@ public final class ClientExecutors {
                 size,
                 1,
                 TimeUnit.NANOSECONDS,
-                new LinkedBlockingQueue<>(),
+                new NewestFirst(),
                 body -> newThread(body, "hawser-folder"));
         pool.allowCoreThreadTimeOut(true);
         return pool;
@@ -72,6 +72,15 @@ public final class ClientExecutors {
                 WORK.execute(withLoader);
             }
         };
+    }
+
+    /** A fold that is late is done by its loop. A folder that has fallen behind would begin only those that are about to be. */
+    @SuppressWarnings("serial")
+    private static final class NewestFirst extends LinkedBlockingDeque<Runnable> {
+        @Override
+        public boolean offer(Runnable fold) {
+            return offerFirst(fold);
+        }
     }
 
     private record Work(@Nullable ClassLoader loader) implements Executor {

@@ -1,5 +1,6 @@
 package dev.hawser.net;
 
+import dev.hawser.net.channel.Sockets;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,6 +28,9 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
 
     /** It is divided by the number of tasks since the last takeover, as the system alone stops a thread now and then. */
     private static final long REST_AFTER_TAKEOVER_NANOS = 5_000_000_000L;
+
+    /** A turn's body and an attempt that is ready wait for no more frames than this. */
+    private static final int SOCKETS_PER_PASS = 8;
 
     private static final int MOST_OFFERED = 16;
     private static final long REST_AFTER_CROWD_NANOS = 10_000_000;
@@ -70,7 +74,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             Consumer<Throwable> onFailure,
             Runnable beforeTask,
             Runnable afterPass) {
-        super(threads, onFailure, beforeTask, afterPass);
+        super(threads, Sockets.ioHandlers(SOCKETS_PER_PASS), onFailure, beforeTask, afterPass);
         this.standIns = standIns;
         this.pool = pool;
     }

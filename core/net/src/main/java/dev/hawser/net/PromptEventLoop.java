@@ -1,6 +1,7 @@
 package dev.hawser.net;
 
 import dev.hawser.net.channel.Sockets;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.ThreadFactory;
@@ -23,11 +24,11 @@ class PromptEventLoop extends SingleThreadIoEventLoop {
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
     static SingleThreadEventLoop create(
             ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
-        return new PromptEventLoop(threads, onFailure, beforeTask, afterPass);
+        return new PromptEventLoop(threads, Sockets.ioHandlers(), onFailure, beforeTask, afterPass);
     }
 
-    PromptEventLoop(ThreadFactory threads, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
-        super(null, threads, Sockets.ioHandlers());
+    PromptEventLoop(ThreadFactory threads, IoHandlerFactory sockets, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+        super(null, threads, sockets);
         this.onFailure = onFailure;
         this.beforeTask = beforeTask;
         this.afterPass = afterPass;

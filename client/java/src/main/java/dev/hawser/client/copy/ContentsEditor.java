@@ -85,7 +85,10 @@ public final class ContentsEditor {
     /** Empties the tail into the pages, and returns those. */
     public Pages fold() {
         if (tail != null) {
-            nextTailBytes = tail.scanned ? SHORT_TAIL_BYTES : tail.capacityBytes();
+            // A share that keeps being folded early, as for its doubts, would else get a long tail for each frame.
+            nextTailBytes = tail.scanned
+                    ? SHORT_TAIL_BYTES
+                    : Math.max(SHORT_TAIL_BYTES, Math.min(tail.capacityBytes(), GROWTH * tail.filledBytes()));
             base = tail.fold(tail.count());
             tail = null;
             if (earlyFold != null) {

@@ -1,6 +1,7 @@
 package dev.hawser.client.copy;
 
 import java.lang.ref.WeakReference;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +33,25 @@ final class EarlyFold implements Runnable {
     }
 
     @Override
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency rests on it.
     public void run() {
         Tail wanted = tail.get();
-        if (wanted != null) {
-            // A woken body is often put on this core, and would wait out the fold while a whole queue waits for it.
-            next = new Tail(wanted.fold(count, Thread::yield), nextCapacityBytes);
+        try {
+            if (wanted != null) {
+                next = new Tail(wanted.fold(count, this::pause), nextCapacityBytes);
+            }
+        } catch (CancellationException abandoned) {
+            // The loop has folded for itself.
         }
         over = true;
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency rests on it.
+    private void pause() {
+        // A woken body is often put on this core, and would wait out the fold while a whole queue waits for it.
+        Thread.yield();
+        if (tail.refersTo(null)) {
+            throw new CancellationException();
+        }
     }
 
     /** Says that the loop has gone on without it. */

@@ -59,6 +59,9 @@ final class Tail {
     private int count;
     private int usedBytes;
 
+    /** Is also in the last note, which may still be on its way to the cache. */
+    private int lastHash;
+
     /** No reader has been given a higher count. */
     private int published;
 
@@ -117,7 +120,12 @@ final class Tail {
     /** Tells whether so little room is left that a fold had better begin. */
     boolean isNearlyFull() {
         int marginBytes = Math.min(changes.length / 4, Math.max(MARGIN_BYTES, changes.length / 16));
-        return Math.max(usedBytes, count * BYTES_PER_NOTE) >= changes.length - marginBytes;
+        return filledBytes() >= changes.length - marginBytes;
+    }
+
+    /** Returns the capacity that its changes need. */
+    int filledBytes() {
+        return Math.max(usedBytes, count * BYTES_PER_NOTE);
     }
 
     /** Appends all but its first changes to another tail, and tells whether they fit. */
@@ -138,7 +146,7 @@ final class Tail {
         // kept.
         if (count > published
                 && count % BATCH != 0
-                && hasHash(count, hash)
+                && hash == lastHash
                 && change.supersedes(moveTo(new ChangeCursor(), count))
                 && fits(change, changes.length - endOf(count - 1))) {
             usedBytes = endOf(--count);
@@ -148,6 +156,7 @@ final class Tail {
         }
         System.arraycopy(change.array(), change.start(), changes, usedBytes, change.end() - change.start());
         usedBytes += change.end() - change.start();
+        lastHash = hash;
         long partial = change.isPartial() ? 1 : 0;
         notes[++count] = (long) hash << HASH_SHIFT | partial << PARTIAL_SHIFT | (long) usedBytes << NUMBER_BITS;
         if (count % BATCH == 0) {
@@ -228,14 +237,14 @@ final class Tail {
 
     private void finishBatch() {
         int last = count;
-        int lastHash = 0;
+        int restatedHash = 0;
         for (int due = indexBatch(last); due != 0; due &= due - 1) {
             Key key = moveTo(new ChangeCursor(), last - Integer.numberOfTrailingZeros(due))
                     .key();
-            if (key.hashCode() != lastHash) {
+            if (key.hashCode() != restatedHash) {
                 restate(key);
             }
-            lastHash = key.hashCode();
+            restatedHash = key.hashCode();
         }
     }
 

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
@@ -43,6 +44,11 @@ public final class Sockets {
 
     public static IoHandlerFactory ioHandlers() {
         return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    }
+
+    /** Returns handlers that read at most so many sockets in one pass, where the system can tell them so. */
+    public static IoHandlerFactory ioHandlers(int socketsPerPass) {
+        return EPOLL ? EpollIoHandler.newFactory(socketsPerPass, DefaultSelectStrategyFactory.INSTANCE) : ioHandlers();
     }
 
     public static ServerChannel newListener() {
