@@ -4,45 +4,48 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Calls in the order in which they were added. Each brings its own link, so moving between lists costs no memory and no hashing. */
+/** Calls in the order in which they were added. Their passes are the links, so moving between lists costs no memory and no hashing. */
 final class CallList {
-    /** A call's place in one list at a time. */
-    static final class Link {
-        private final @Nullable Call call;
-        private Link before = this;
-        private Link after = this;
-        private @Nullable CallList list;
-
-        Link(@Nullable Call call) {
-            this.call = call;
-        }
-
-        void leave() {
-            if (list != null) {
-                list.size--;
-                list = null;
-                before.after = after;
-                after.before = before;
-                before = this;
-                after = this;
-            }
-        }
-    }
-
-    private final Link ends = new Link(null);
+    private @Nullable Pass first;
+    private @Nullable Pass last;
     private int size;
 
     /** Takes the call out of any other list, and puts it last in this one. If it is here already, it keeps its place. */
-    void take(Link link) {
-        if (!equals(link.list)) {
-            link.leave();
-            link.list = this;
-            link.before = ends.before;
-            link.after = ends;
-            ends.before.after = link;
-            ends.before = link;
+    void take(Pass pass) {
+        if (!equals(pass.list)) {
+            remove(pass);
+            pass.list = this;
+            pass.before = last;
+            if (last == null) {
+                first = pass;
+            } else {
+                last.after = pass;
+            }
+            last = pass;
             size++;
         }
+    }
+
+    /** Takes the call out of its list, if it is in one. */
+    static void remove(Pass pass) {
+        CallList list = pass.list;
+        if (list == null) {
+            return;
+        }
+        if (pass.before == null) {
+            list.first = pass.after;
+        } else {
+            pass.before.after = pass.after;
+        }
+        if (pass.after == null) {
+            list.last = pass.before;
+        } else {
+            pass.after.before = pass.before;
+        }
+        list.size--;
+        pass.list = null;
+        pass.before = null;
+        pass.after = null;
     }
 
     int size() {
@@ -50,15 +53,15 @@ final class CallList {
     }
 
     @Nullable
-    Call first() {
-        return ends.after.call;
+    Pass first() {
+        return first;
     }
 
     /** Returns the calls in a list that their moves leave alone. */
     List<Call> copy() {
         List<Call> calls = new ArrayList<>(size);
-        for (Link link = ends.after; link.call != null; link = link.after) {
-            calls.add(link.call);
+        for (Pass pass = first; pass != null; pass = pass.after) {
+            calls.add(pass.call);
         }
         return calls;
     }

@@ -80,7 +80,7 @@ final class Delivery {
             Submission open = Objects.requireNonNull(submission);
             Slice fingerprint = Slice.of(new Fingerprints().of(open.attempt));
             resolution = calls.requests.send(
-                    number -> new ToGateway.Resolve(number, call.id, open.attempt.number(), fingerprint),
+                    number -> new ToGateway.Resolve(number, call.id, open.number, fingerprint),
                     ToProcess.Resolved.class,
                     onResolved,
                     problem -> {});
@@ -125,7 +125,7 @@ final class Delivery {
 
     void send() {
         Submission attempt = Objects.requireNonNull(submission);
-        attempts.open(attempt.attempt.number(), attempt.writes);
+        attempts.open(attempt.number, attempt.writes);
         long nowMicros = calls.clock.nowMicros();
         uploadedAtMicros = nowMicros + attempt.transferMicros();
         sendCopy(nowMicros);
@@ -157,7 +157,7 @@ final class Delivery {
     private void tellTimeLeft() {
         if (submission != null) {
             long leftMicros = Math.max(0, call.timing.deadlineMicros - calls.loop.nowMicros());
-            calls.connection.send(new ToGateway.TimeLeft(call.id, submission.attempt.number(), leftMicros));
+            calls.connection.send(new ToGateway.TimeLeft(call.id, submission.number, leftMicros));
         }
     }
 

@@ -38,7 +38,6 @@ final class Diagnosis {
     private @Nullable AbortReason obstacle;
 
     private @Nullable ShareKey contested;
-    private boolean hasQueued;
     private boolean hasLost;
     private long firstLossMicros = Long.MAX_VALUE;
 
@@ -62,10 +61,6 @@ final class Diagnosis {
     /** Returns for how long the call has been trying to get its keys. A wait for a change or a doubt starts that anew. */
     long sinceFirstLossMicros(long nowMicros) {
         return nowMicros - Math.min(firstLossMicros, nowMicros);
-    }
-
-    void onQueued() {
-        hasQueued = true;
     }
 
     void onLoss(@Nullable ShareKey target, boolean toRival) {
@@ -263,7 +258,7 @@ final class Diagnosis {
                                     + "If it ran in vain, TransactionOptions.longRunning spares it that.")
                             .formatted(bodyMicros / 1_000, allowedMicros / 1_000));
         } else if (stage == Stage.QUEUED || (obstacle == null && !hasLost)) {
-            return hasQueued
+            return call.pass.hasQueued
                     ? refusedByAdmission()
                     : refused(
                             RefusalReason.TOO_LATE, "Its deadline passed before it could be sent. Allow it more time.");

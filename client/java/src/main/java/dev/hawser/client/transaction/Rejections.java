@@ -4,6 +4,7 @@ import dev.hawser.AbortReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.safety.Attempts;
 import dev.hawser.client.view.ShareHandle;
+import dev.hawser.client.transaction.Contention.Cause;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
@@ -52,11 +53,8 @@ final class Rejections {
             if (reason.isRival()) {
                 calls.admission.onLossToRival();
             }
-            if (reason == Denial.Reason.CONFLICT) {
-                call.onOverwritten(target);
-            } else {
-                call.onLoss(target, reason.isRival());
-            }
+            Cause other = reason.isRival() ? Cause.RIVAL : Cause.OTHER;
+            call.onLoss(target, reason == Denial.Reason.CONFLICT ? Cause.OVERWRITTEN : other);
         }
     }
 

@@ -50,7 +50,8 @@ final class Submission {
     final byte[] message;
     final List<ReturnedFields> results;
 
-    // The loop asks for these two often, and would else wait for memory that another core wrote.
+    // The loop asks for these often, and would else wait for memory that another core wrote.
+    final int number;
     final int bytes;
     final boolean writes;
 
@@ -137,6 +138,7 @@ final class Submission {
                             .formatted(out.size(), Attempt.MAX_BYTES));
         }
         message = out.takeArray();
+        this.number = number;
         bytes = message.length;
         writes = !attempt.writesNothing();
         touchesNothing = shares.isEmpty();

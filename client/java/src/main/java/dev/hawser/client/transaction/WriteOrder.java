@@ -79,10 +79,6 @@ final class WriteOrder {
             this.before = before;
         }
 
-        WriteMarks marks() {
-            return marks;
-        }
-
         boolean awaitsLine() {
             return linesAwaited > 0;
         }
@@ -155,10 +151,40 @@ final class WriteOrder {
     }
 
     /**
+     * Takes the end of a run. A call that waits for a change or a token, or is long, gives way to later ones, as it may wait for them or for
+     * seconds. Any other run that has not come to its end leaves the call's writes unknown.
+     */
+    void onRun(Place place, Run run) {
+        if (run instanceof Run.Ready ready && ready.draft().lostOn() == null && ready.thrown() == null) {
+            onWholeRun(place, ready.submission().marks);
+        } else if (run instanceof Run.Stopped stopped && stopped.draft().stop() != Draft.Stop.IN_DOUBT) {
+            declare(place, WriteMarks.NONE);
+        } else if (run instanceof Run.Outlined
+                || (run instanceof Run.Deferred && !Objects.requireNonNull(place.call).hasReachedToken())) {
+            declare(place, place.marks);
+        } else if (run instanceof Run.Deferred) {
+            // Its first run is put off until there is room.
+            place.slowAtMicros = NEVER;
+        } else {
+            onRunCutShort(place, entryThatStopped(run));
+        }
+    }
+
+    private static Draft.@Nullable Entry entryThatStopped(Run run) {
+        if (run instanceof Run.AwaitsFetch fetch) {
+            return fetch.entry();
+        }
+        ShareKey key = run instanceof Run.Ready ready
+                ? ready.draft().lostOn()
+                : run instanceof Run.Stopped stopped ? stopped.draft().doubtful() : null;
+        return key == null ? null : new Draft.Entry(key.share.name(), key.key);
+    }
+
+    /**
      * Takes the writes of a whole run. A call that picks other entries when it runs again, as a move picks any empty slot, keeps its place
      * only at those that it has written each time. Else such calls would queue for each other's slots, and hardly any would commit.
      */
-    void onWholeRun(Place place, WriteMarks marks) {
+    private void onWholeRun(Place place, WriteMarks marks) {
         place.picksOtherEntries |= !marks.hasAllOf(place.written);
         place.written = place.picksOtherEntries ? marks.alsoIn(place.written) : marks;
         declare(place, place.written);
@@ -171,7 +197,7 @@ final class WriteOrder {
     }
 
     /** Takes a run that has not come to all its writes. The call may be about to write the entry that stopped it, so it takes a place there. */
-    void onRunCutShort(Place place, Draft.@Nullable Entry stoppedAt) {
+    private void onRunCutShort(Place place, Draft.@Nullable Entry stoppedAt) {
         if (stoppedAt != null) {
             mark(place, place.marks.withAwaited(stoppedAt.share(), stoppedAt.key()));
         }
@@ -225,11 +251,6 @@ final class WriteOrder {
                 unrun = place.unrunBefore()) {
             stopAwaitingRunOf(unrun);
         }
-    }
-
-    /** Takes a call whose first run is put off until there is room. */
-    void onPutOff(Place place) {
-        place.slowAtMicros = NEVER;
     }
 
     /** Returns a call whose wait may be over, or null. */

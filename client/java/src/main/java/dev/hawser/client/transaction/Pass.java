@@ -1,0 +1,38 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.transaction.Admission.Load;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call's standing with the {@link Admission}, and its place in one {@link CallList} at a time. A queue can hold a hundred thousand calls,
+ * which are not in the processor's cache. So this has all that a sweep of the queue needs.
+ */
+final class Pass {
+    final Call call;
+    final long allowedMicros;
+    final long deadlineMicros;
+
+    // These are the admission's.
+    Load load = Load.NONE;
+    boolean wasLetIn;
+    boolean hasQueued;
+
+    /** Whether it keeps a run in memory while it queues. */
+    boolean holdsRun;
+
+    // These are the list's.
+    @Nullable
+    CallList list;
+
+    @Nullable
+    Pass before;
+
+    @Nullable
+    Pass after;
+
+    Pass(Call call, Timing timing) {
+        this.call = call;
+        allowedMicros = timing.allowedMicros;
+        deadlineMicros = timing.deadlineMicros;
+    }
+}
