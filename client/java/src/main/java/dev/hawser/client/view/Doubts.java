@@ -30,7 +30,7 @@ final class Doubts {
 
     /** Tells whether a view of just these shares might show a commit in one of them and its doubt in another. */
     boolean wouldTear(Map<Integer, LiveShare> shares) {
-        if (arrivals.isEmpty() && perhapsArrived.isEmpty()) {
+        if (ids.isEmpty() || (arrivals.isEmpty() && perhapsArrived.isEmpty())) {
             return false;
         }
         return shares.values().stream()

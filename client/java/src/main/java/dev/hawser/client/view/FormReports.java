@@ -33,27 +33,33 @@ final class FormReports {
     /** The probe by whose answer the gateway's word should have come, or 0 if the view does not wait. */
     private long awaitedProbe;
 
+    /** Few processes ever have a form. The others need not load its tables into the cache for each frame. */
+    private boolean hasHadAny;
+
     FormReports(Connection connection) {
         this.connection = connection;
     }
 
     void onSection(LiveShare share, Section sent) {
         if (share.ranges.hasForms()) {
+            hasHadAny = true;
             sent.formsInQuestion(share.ranges).forEach(form -> questions.add(new Question(share, form)));
         }
     }
 
     void onReport(LiveShare share, ToProcess.Forms report) {
+        hasHadAny = true;
         unapplied.put(share, report);
     }
 
     void onAnswer(LiveShare share, ToProcess.FormUse answer) {
+        hasHadAny = true;
         answers.put(new Question(share, answer.form()), answer.isInUse());
     }
 
     /** Must be called only for a frame of the main session that ends at the received view, or beyond. */
     void apply(Consumer<LiveShare> onChanged) {
-        if (unapplied.isEmpty() && answers.isEmpty()) {
+        if (!hasHadAny || (unapplied.isEmpty() && answers.isEmpty())) {
             return;
         }
         unapplied.forEach((share, report) -> {
@@ -75,6 +81,9 @@ final class FormReports {
 
     /** Hears that a frame has been kept, and which probe it answers. */
     void onFrame(long probe) {
+        if (!hasHadAny) {
+            return;
+        }
         answers.clear();
         questions.removeIf(question -> !question.share.copy().excusesStraysFrom(question.form));
         if (questions.isEmpty() || questions.stream().allMatch(question -> question.share.unavailable)) {

@@ -125,6 +125,9 @@ final class LiveShare {
 
     /** Takes a section as it was sent, and tells whether it has the first key of some form. */
     boolean meetFormsIn(Section sent) {
+        if (!ranges.hasForms()) {
+            return false;
+        }
         Set<KeyForm> news =
                 sent.samples(ranges, form -> !metForms.contains(form)).keySet();
         if (!news.isEmpty()) {
