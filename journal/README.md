@@ -34,7 +34,9 @@ The Java client, and the rules that TypeScript shares.
 
 | Page | The question | Status |
 |---|---|---|
-| [refusing-by-the-queue](decisions/client/refusing-by-the-queue.md) | Why did a failover fail calls that had time left, and where does an overload lose its capacity? | current |
+| [lending-the-loop](decisions/client/lending-the-loop.md) | How can a call change threads less often, if its code may block? Where does a driver's time go? | current |
+| [a-burst-only-waits](decisions/client/a-burst-only-waits.md) | Can one rule let every burst through and keep an overload's queue short of its deadline? Is the window a limit? | current |
+| [refusing-by-the-queue](decisions/client/refusing-by-the-queue.md) | Why did a failover fail calls that had time left, and where does an overload lose its capacity? | partly replaced |
 | [cost-of-a-call](decisions/client/cost-of-a-call.md) | What does a call cost the client's loop and the lane, and what could it? | current |
 | [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | partly replaced |
 | [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | partly replaced |

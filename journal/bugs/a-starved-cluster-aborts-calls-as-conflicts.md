@@ -10,4 +10,4 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Fix.** Both clients refuse such a call as `OVERLOADED` while the process is congested: its queue has stood for a second, a gateway holds it back, or most of its attempts are slow. A hot key on a healthy cluster still ends calls as `CONFLICT`.
 
-**Test.** `OverloadTest.aCallThatLosesInAnOverloadAndRunsOutOfTimeIsRefusedAndNotBlamedOnItsRivals`.
+**Test.** `OverloadTest.aCallThatLosesInAnOverloadAndRunsOutOfTimeIsRefusedAndNotBlamedOnItsRivals`, and a twin in `kept-places.test.ts`.

@@ -34,6 +34,16 @@ async function contendedYard() {
   };
 }
 
+test('a loser that runs out of time while its gateway holds the process back is refused as overloaded', async () => {
+  const { gateway, lose } = await contendedYard();
+  const { outcome } = await lose('hot', 7);
+
+  await gateway.holdBack();
+  await vi.advanceTimersByTimeAsync(DEADLINE_MS);
+
+  expect(await outcome).toMatchObject({ status: 'refused', reason: 'overloaded' });
+});
+
 test('the place of a call that ran out of time goes to one later call on that key', async () => {
   const { gateway, lose } = await contendedYard();
   const first = await lose('hot', 7);

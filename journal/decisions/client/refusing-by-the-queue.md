@@ -1,6 +1,6 @@
 # Refusing by the present queue
 
-**Status: current.** It replaces the rule for refusing in [admission](admission.md), with its trends and pauses.
+**Status: partly replaced.** Refusals now [begin later](a-burst-only-waits.md). It replaces the rule for refusing in [admission](admission.md), with its trends and pauses.
 
 ## The problem
 

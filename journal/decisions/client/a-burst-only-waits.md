@@ -1,0 +1,51 @@
+# A queue refuses nothing until it would miss a deadline
+
+**Status: current.** It changes when [refusing-by-the-queue](refusing-by-the-queue.md) begins, and keeps the rest.
+
+## The problem
+
+That rule cut every queue at two thirds of the time that a call had left. So it refused calls of a burst that would have committed, which 0.5.0 had promised not to do, and a failover could build up only 6.7 s of backlog. Letting the queue reach the deadline had been tried, and was much worse in a lasting overload, where every call then came to the front with no time for its turns.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse only while the queue grows, as 0.5.0 did | A key's line has about five calls, so its growth is chance. Callers that try again look like growth |
+| Serve the newest call first while a queue stands | New calls would be normal at once after a stall. But a write waits for the first runs of its thread's earlier calls, so the order of writes forbids it |
+| Refuse nothing until a call has really run out of time | It needs no forecast. At twice the capacity that takes 20 s, by when the queue holds two deadlines' work |
+| **Refuse nothing until a call is forecast to miss its deadline, and from then on cut at two thirds** | Chosen |
+
+The two thresholds are one rule with a memory. It forgets when the queue is empty, or has refused nothing for 6.5 s. It is kept for each length of deadline, or one hasty call would end the promise for the patient ones. The first forecast leaves out twice the square root of the calls ahead, as a short line may be lucky.
+
+`HotKeyBacklogTest.aBurstOnlyWaits` has 0.5.0's burst again, six times the usual rate, of which the last rule refused 21 calls. No test of a lasting overload had to change. The queue is half as long again for the first seconds of one, and then loses a third at once.
+
+**Not won back:** a lasting overload still keeps two thirds of a deadline waiting. A shorter queue would refuse callers that try again, for as long as they do.
+
+## Is the window a limit?
+
+[A probe](a-burst-only-waits/window-probe.patch) prints each queued process's limit and delays. On four cores that other work kept taking away, a service's limit fell to 30 attempts, at 400 commits a second, while its probes took 2 ms and its attempts 60 to 150. That looked like a window which mistakes stalls for a queue.
+
+So we [switched four rules](a-burst-only-waits/wider-windows.patch) every four seconds, within one run of `peak --scale 0.02 --rate 16 --writers 4` that was overloaded throughout. Servers and driver shared four cores of a very busy machine. Each rule had seven or eight spells, and those varied by a fifth.
+
+| An interval is slow if | Less delay while attempts lose | Commits a second | Denials for a commit |
+|---|---|---|---|
+| **Over half of its attempts are (kept)** | **Yes** | **8,000** | **0.13** |
+| The same | No | 7,000 | 0.15 |
+| Seven eighths are, and the cut goes by the quickest | Yes | 7,400 | 0.16 |
+| The same | No | 7,300 | 0.17 |
+
+No wider window carried more. Where cores are short, the denials cost more than the idle moments.
+
+## What a backlog costs the process
+
+One profile of the driver at `--rate 24`, with 65,000 calls queued:
+
+| | Of the driver | What was done |
+|---|---|---|
+| Folds on the folder | 14% | A late folder took its oldest fold, which the loop was about to do itself, and finished it in vain. It now takes the newest, and drops one that is overtaken |
+| Folds on the loops, as the folder was late | 8% | |
+| The collector | 11% | A call that has not lost no longer has a turn or retries |
+| Offering and refusing the excess | 7% | Nothing |
+| Sweeps | 2% | A sweep of the queue reads one object for a call, where it read six |
+
+The machine was too busy to time these one by one.
