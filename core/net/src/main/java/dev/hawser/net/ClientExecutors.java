@@ -38,12 +38,7 @@ public final class ClientExecutors {
     private static ThreadPoolExecutor folders() {
         int size = Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_FOLDER);
         var pool = new ThreadPoolExecutor(
-                size,
-                size,
-                1,
-                TimeUnit.NANOSECONDS,
-                new NewestFirst(),
-                body -> newThread(body, "hawser-folder"));
+                size, size, 1, TimeUnit.NANOSECONDS, new NewestFirst(), body -> newThread(body, "hawser-folder"));
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -27,7 +27,12 @@ class PromptEventLoop extends SingleThreadIoEventLoop {
         return new PromptEventLoop(threads, Sockets.ioHandlers(), onFailure, beforeTask, afterPass);
     }
 
-    PromptEventLoop(ThreadFactory threads, IoHandlerFactory sockets, Consumer<Throwable> onFailure, Runnable beforeTask, Runnable afterPass) {
+    PromptEventLoop(
+            ThreadFactory threads,
+            IoHandlerFactory sockets,
+            Consumer<Throwable> onFailure,
+            Runnable beforeTask,
+            Runnable afterPass) {
         super(null, threads, sockets);
         this.onFailure = onFailure;
         this.beforeTask = beforeTask;

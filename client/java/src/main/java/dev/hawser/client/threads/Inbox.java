@@ -2,9 +2,6 @@ package dev.hawser.client.threads;
 
 import dev.hawser.kernel.runtime.Loop;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
 
 /**
  * The way onto a client's loop from any thread. Tasks that come close together cost one wake-up, and what they send
@@ -20,10 +17,10 @@ public final class Inbox {
     private final Prefetcher prefetcher = new Prefetcher();
 
     /** The tasks that the loop has taken and has yet to run. Each is first among the objects that it needs. */
-    private final Queue<Object[]> taken = new ArrayDeque<>();
+    private ArrayDeque<Object[]> taken = new ArrayDeque<>();
 
     // These are guarded by this object's lock.
-    private final Queue<Object[]> posted = new ArrayDeque<>();
+    private ArrayDeque<Object[]> posted = new ArrayDeque<>();
     private boolean drainPosted;
     private boolean closed;
 
@@ -58,9 +55,9 @@ public final class Inbox {
         synchronized (this) {
             closed = true;
         }
-        do {
-            runTaken();
-        } while (take() > 0);
+        while (!taken.isEmpty() || take()) {
+            runTaken(taken.size());
+        }
     }
 
     /** Does the same for a client that has failed, in which any task may fail too. */
@@ -77,12 +74,15 @@ public final class Inbox {
 
     private void drain() {
         try {
-            for (int count = 0; count < TASKS_PER_PASS && take() > 0; runTaken()) {
-                count += taken.size();
+            for (int count = 0;
+                    count < TASKS_PER_PASS && (!taken.isEmpty() || take());
+                    count += Prefetcher.GROUPS_AT_ONCE) {
+                prefetcher.load(taken);
+                runTaken(Prefetcher.GROUPS_AT_ONCE);
             }
             afterTasks.run();
         } finally {
-            if (hasMoreToDrain()) {
+            if (!taken.isEmpty() || hasMoreToDrain()) {
                 loop.execute(drain);
             }
         }
@@ -93,21 +93,16 @@ public final class Inbox {
         return drainPosted;
     }
 
-    /** Takes a batch of tasks, and returns how many. */
-    private int take() {
-        List<Object[]> batch = new ArrayList<>(Prefetcher.GROUPS_AT_ONCE);
-        synchronized (this) {
-            while (batch.size() < Prefetcher.GROUPS_AT_ONCE && !posted.isEmpty()) {
-                batch.add(posted.remove());
-            }
-        }
-        batch.forEach(taken::add);
-        prefetcher.load(batch);
-        return batch.size();
+    /** Takes all that has been posted, and tells whether that is anything. The bodies' threads so seldom find the loop in the lock. */
+    private synchronized boolean take() {
+        ArrayDeque<Object[]> emptied = taken;
+        taken = posted;
+        posted = emptied;
+        return !taken.isEmpty();
     }
 
-    private void runTaken() {
-        while (!taken.isEmpty()) {
+    private void runTaken(int most) {
+        for (int left = most; left > 0 && !taken.isEmpty(); left--) {
             ((Runnable) taken.remove()[0]).run();
         }
     }

@@ -1,6 +1,8 @@
 package dev.hawser.client.threads;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Loads objects that other cores have written into this core's cache, many at a time. Each would else stall the loop for a tenth of a
@@ -18,6 +20,15 @@ public final class Prefetcher {
     /** Keeps the compiler from dropping the reads. */
     @SuppressWarnings("UnusedVariable")
     private int sink;
+
+    /** Loads the first few of a queue's groups. */
+    public void load(Queue<Object[]> queue) {
+        List<Object[]> first = new ArrayList<>(Math.min(queue.size(), GROUPS_AT_ONCE));
+        for (var groups = queue.iterator(); groups.hasNext() && first.size() < GROUPS_AT_ONCE; ) {
+            first.add(groups.next());
+        }
+        load(first);
+    }
 
     public void load(List<Object[]> groups) {
         int sum = 0;

@@ -26,6 +26,11 @@ final class CallFuture<T> extends CompletableFuture<T> {
         gate = new Gate(this, stopCall);
     }
 
+    /** Is only for prefetching. */
+    Object gate() {
+        return gate;
+    }
+
     /** Tells whether an attempt that writes may be sent. From then on, the caller cannot leave. */
     boolean tryHold() {
         return gate.tryHold();

@@ -16,6 +16,11 @@ interface Caller {
         return true;
     }
 
+    /** Returns what {@link #tryHold} works on, for prefetching. */
+    default Object hold() {
+        return this;
+    }
+
     /** Tells it that the attempt was not applied, so that it may leave again. */
     default void release() {}
 

@@ -160,7 +160,8 @@ final class WriteOrder {
         } else if (run instanceof Run.Stopped stopped && stopped.draft().stop() != Draft.Stop.IN_DOUBT) {
             declare(place, WriteMarks.NONE);
         } else if (run instanceof Run.Outlined
-                || (run instanceof Run.Deferred && !Objects.requireNonNull(place.call).hasReachedToken())) {
+                || (run instanceof Run.Deferred
+                        && !Objects.requireNonNull(place.call).hasReachedToken())) {
             declare(place, place.marks);
         } else if (run instanceof Run.Deferred) {
             // Its first run is put off until there is room.
