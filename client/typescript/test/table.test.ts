@@ -3,6 +3,7 @@ import { ExactSum } from '../src/collections/exact-sum.js';
 import { Ranking } from '../src/collections/ranking.js';
 import { Decimal, Instant, RangeNotOpenError, type ReadContext, type Snapshot, table } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
+import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 import { storing } from './support/local-share.js';
 
 const cluster = useCluster('plain');
@@ -87,6 +88,39 @@ test('a live page shows a pending write, and stays quiet for changes elsewhere',
   proxy.heal();
   await pending;
   expect(pages).toHaveLength(2);
+});
+
+test('a live query of a table runs again only if its result has changed, and has none while a share is gone', async () => {
+  const { hawser, maps } = await start('derived');
+  const long = table(maps, { where: ({ feet }) => feet > 20 });
+  const sizes: unknown[] = [];
+  hawser.liveQuery(
+    (now) => long.size(now),
+    (size) => sizes.push(size),
+  );
+  for (const [key, feet] of [40, 20, 20, 40].entries())
+    await hawser.transact((tx) => maps[key % 2]!.put(tx, key, { feet }));
+  await expect.poll(() => sizes).toEqual([0, 1, 2]);
+
+  const now = hawser.snapshot();
+  await expect(hawser.transact(() => long.size(now))).rejects.toThrow(/snapshot/);
+  await hawser.delete('derived/b', (await hawser.locate('derived/b')).id);
+  await expect.poll(() => sizes).toEqual([0, 1, 2, undefined]);
+});
+
+test('a live query of a table has no result while an entry is in doubt', async () => {
+  const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
+  const [all, sizes] = [table([yard, ship]), [] as unknown[]];
+  hawser.liveQuery(
+    (now) => all.size(now),
+    (size) => sizes.push(size),
+  );
+  for (const [i, change] of [putSlot('a', 'box'), doubtOn('a'), endDoubt].entries()) {
+    await gateway.entry(1, 150 + 100 * i, change);
+    await gateway.endFrame(200 + 100 * i);
+  }
+
+  expect(sizes).toEqual([0, 1, undefined, 1]);
 });
 
 test('a table conflicts with a writer of any of its maps, and needs them open whole', async () => {

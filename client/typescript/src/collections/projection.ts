@@ -2,6 +2,7 @@ import { MappingError } from '../errors.js';
 import type { Key, KeyRange } from '../kernel/keys.js';
 import { allOf } from '../kernel/selection.js';
 import { diff, type Entry, get, type Tree } from '../kernel/tree.js';
+import { isExecuting } from '../transaction/running-body.js';
 import { describeKey } from '../values/collection-keys.js';
 import type { ReadContext } from '../view/read-context.js';
 import type { ShareReader } from '../view/share-copy.js';
@@ -32,6 +33,8 @@ export class Projection<K, V, Row> {
   readonly #byKey = new Map<Key, Row>();
   readonly #leftOut = new Map<Key, MappingError>();
   #version: Tree;
+  /** The copy in a snapshot that the rows are of, if all of the map could be read there. */
+  #readable: ShareReader | undefined;
 
   /** @param rowOf runs the application's code, once for each version of an entry */
   constructor(
@@ -47,6 +50,7 @@ export class Projection<K, V, Row> {
     reader.base.requireOpen(range);
     reader.load?.(allOf(range));
     if (this.#version === reader.tree) return reader;
+    this.#readable = undefined;
     for (const key of diff(this.#version, reader.tree, range)) this.#replace(key, get(reader.tree, key));
     this.#version = reader.tree;
     return reader;
@@ -54,7 +58,9 @@ export class Projection<K, V, Row> {
 
   /** Also reads the whole map, since any entry could become a row. So could one that is unreadable. */
   readAll(context: ReadContext, skipsUnreadable: boolean): void {
-    this.moveTo(context).dependOn(this.source.range);
+    const copy = context.copies?.get(this.source.share);
+    if (!copy || copy !== this.#readable || isExecuting()) this.moveTo(context).dependOn(this.source.range);
+    this.#readable = copy;
     if (this.#leftOut.size === 0 || skipsUnreadable) return;
     const { share, key, cause } = this.#leftOut.values().next().value!;
     const advice =

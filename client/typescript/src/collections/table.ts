@@ -106,7 +106,11 @@ export class Table<K, V, Sum extends string = never> extends Handle {
    */
   page(context: ReadContext, from: number, count: number, { backwards = false } = {}): readonly TableRow<K, V>[] {
     requireSlice(from, count);
-    const end = this.size(context) - from;
+    return this.#derive(context, (now) => this.#pageIn(now, from, count, backwards));
+  }
+
+  #pageIn(context: ReadContext, from: number, count: number, backwards: boolean): readonly TableRow<K, V>[] {
+    const end = this.#rows.size - from;
     const rows = backwards ? this.#rows.slice(end - count, end).reverse() : this.#rows.slice(from, from + count);
     if (context.edits) return markingAll(() => rows.map((row) => this.#readIn(context, row)));
     const label = `${from} ${count} ${backwards}`;
@@ -118,21 +122,27 @@ export class Table<K, V, Sum extends string = never> extends Handle {
   }
 
   size(context: ReadContext): number {
-    for (const projection of this.#projections) projection.readAll(context, this.#skipsUnreadable);
-    return this.#rows.size;
+    return this.#derive(context, () => this.#rows.size);
   }
 
   /** Returns the sum over all rows. It is exact but for one rounding at the end. */
   sum(context: ReadContext, name: Sum): number {
     const sum = this.#sums.get(name);
     if (!sum) throw new TypeError(`This table has no sum '${name}'.`);
-    this.size(context);
-    return sum.value;
+    return this.#derive(context, () => sum.value);
   }
 
   /** Returns why each entry is unreadable, or what one of the functions threw for it. Each error has its `share` and `key`. */
   unreadable(context: ReadContext): MappingError[] {
     return this.#projections.flatMap((projection) => [...projection.unreadable(context).values()]);
+  }
+
+  #derive<T>(context: ReadContext, read: (now: ReadContext) => T): T {
+    const compute = (now: ReadContext) => {
+      for (const projection of this.#projections) projection.readAll(now, this.#skipsUnreadable);
+      return read(now);
+    };
+    return context.derive ? context.derive(compute) : compute(context);
   }
 
   #readIn(context: ReadContext, row: Row<K, V>): TableRow<K, V> {

@@ -9,6 +9,8 @@ export function setExecuting(run: Run | undefined): void {
   executing = run;
 }
 
+export const isExecuting = (): boolean => executing !== undefined;
+
 /** Throws inside a body. That body's transaction fails too, even if it swallows the error or never awaits it. */
 export function requireOutsideBody(
   why = 'Transactions cannot be nested, because the outer body may run again. Pass its transaction on, or start this one afterwards.',

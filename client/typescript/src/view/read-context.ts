@@ -8,6 +8,10 @@ export interface ReadContext {
   readonly time: number;
   /** @internal */
   reader(share: string, identity?: ShareIdentity): ShareReader;
+  /** @internal Only a snapshot has them. */
+  readonly copies?: ReadonlyMap<string, ShareReader>;
+  /** @internal Only a live query has it. The query then depends on the function's result, and not on what that has read. */
+  derive?<T>(compute: (context: ReadContext) => T): T;
   /** @internal Only a transaction has them. */
   readonly edits?: Edits;
 }
