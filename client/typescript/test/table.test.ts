@@ -136,7 +136,10 @@ test('a table conflicts with a writer of any of its maps, and needs them open wh
 
 test('an entry that a function cannot take is named, and is left out only on request', () => {
   const { local, any } = storing({ a: { kg: 'heavy' }, b: { kg: 5 }, c: { kg: 1, eta: {} } });
-  const weights = table(any, { orderBy: (box: any) => box.eta, sums: { kg: (box: any) => box.kg } });
+  const weights = table(any, {
+    orderBy: (box) => (box as { eta: Date }).eta,
+    sums: { kg: (box) => (box as { kg: number }).kg },
+  });
 
   expect(() => weights.size(local.snapshot)).toThrow(/boxes\/a.*heavy.*skippingUnreadable/);
   expect(weights.unreadable(local.snapshot).map(({ key }) => key)).toEqual(['boxes/a', 'boxes/c']);
@@ -156,7 +159,7 @@ test('numbers and times are sorted by value, whatever their types', () => {
     [new Date(1), new Instant(0, 1_000_001), new Date(2)],
   ]) {
     const { local, any } = storing(Object.fromEntries(rising.map((by, i) => [`k${9 - i}`, { by, i }])));
-    const rows = table(any, { orderBy: (box: any) => box.by }).page(local.snapshot, 0, Infinity);
+    const rows = table(any, { orderBy: (box) => (box as { by: number }).by }).page(local.snapshot, 0, Infinity);
     expect(rows.map(({ value }) => (value as { i: number }).i)).toEqual(upTo(rising.length));
   }
 });

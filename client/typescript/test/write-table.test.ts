@@ -1,3 +1,5 @@
+import { execFile } from 'node:child_process';
+import { promisify } from 'node:util';
 import { expect, test } from 'vitest';
 import {
   AbortedError,
@@ -18,7 +20,7 @@ import { layoutOf } from '../src/values/shape.js';
 import { useCluster } from './support/cluster.js';
 
 // An older and a newer program make each write, and each pair of writes, by every path: from Java and TypeScript in an open share, in
-// ranges and in a share that is not open, and over HTTP. WritePlayer.java is the Java half.
+// ranges and in a share that is not open, over HTTP and from Python. WritePlayer.java is the Java half.
 const cluster = useCluster('plain');
 
 const boxOf = (number: string, kg: number, colour: string) => ({
@@ -58,7 +60,7 @@ class AbsentError extends Error {}
 interface Action {
   make(use: ReturnType<typeof useOf>, key: string): unknown;
   /** The same write over HTTP, if that has one. */
-  http?(key: string, value: object): object;
+  http?(key: string, value: { lid: object }): object;
 }
 
 const ACTIONS = {
@@ -69,12 +71,21 @@ const ACTIONS = {
   },
   delete: { make: ({ tx, map }, key) => map.delete(tx, key), http: (key) => ({ op: 'delete', key }) },
   putNew: { make: ({ tx, map, box }, key) => map.put(tx, key, asNew({ ...box, lid: asNew(box.lid) })) },
-  discard: { make: ({ tx, map }, key) => map.discard(tx, key) },
+  discard: { make: ({ tx, map }, key) => map.discard(tx, key), http: (key) => ({ op: 'discard', key }) },
   copy: { make: ({ tx, map }, key) => [map.get(tx, key)].map((found) => found && map.put(tx, 'copy', { ...found })) },
   discardJob: { make: ({ tx, queue }) => queue.discard(tx) },
-  discardFromList: { make: ({ tx, list }, key) => list.discard(tx, key) },
-  setLid: { make: ({ tx, map, box }, key) => map.update(tx, key, { set: { lid: box.lid } }) },
-  addKg: { make: ({ tx, map }, key) => map.update(tx, key, { add: { kg: 1 } }) },
+  discardFromList: {
+    make: ({ tx, list }, key) => list.discard(tx, key),
+    http: (key) => ({ kind: 'list', op: 'discard', key }),
+  },
+  setLid: {
+    make: ({ tx, map, box }, key) => map.update(tx, key, { set: { lid: box.lid } }),
+    http: (key, { lid }) => ({ op: 'update', key, set: { lid } }),
+  },
+  addKg: {
+    make: ({ tx, map }, key) => map.update(tx, key, { add: { kg: 1 } }),
+    http: (key) => ({ op: 'update', key, add: { kg: 1 } }),
+  },
   move: { make: ({ tx, map }, key) => map.moveTo(tx, key, map, 'absent') },
   enqueue: { make: ({ tx, queue, box }) => queue.append(tx, box), http: (_, value) => ({ kind: 'queue', value }) },
   poll: { make: ({ tx, queue }) => queue.poll(tx) },
@@ -159,10 +170,23 @@ const inTypeScript =
     return Promise.all(cases.map(play));
   };
 
-const overHttp: Path = (share, program, cases) => {
+function jsonOf(program: Program) {
   const { box, shape } = PROGRAMS[program];
   const knows = [...Object.keys(shape), { lid: Object.keys(shape.lid) }];
   const value = { ...box, fee: { $decimal: `${box.fee}` }, eta: { $instant: `${box.eta}` } };
+  return { knows, value };
+}
+
+const inPython: Path = async (share, program, cases) => {
+  const python = promisify(execFile)('python3', ['-B', '-m', 'tests.play_writes'], {
+    cwd: new URL('../../python', import.meta.url),
+  });
+  python.child.stdin!.end(JSON.stringify({ addresses: cluster.addresses, share, cases, ...jsonOf(program) }));
+  return JSON.parse((await python).stdout);
+};
+
+const overHttp: Path = (share, program, cases) => {
+  const { knows, value } = jsonOf(program);
   async function play({ collection, writes }: Case) {
     const forms = writes.map(([action, key]) => (ACTIONS[action] as Action).http?.(key, value));
     if (forms.includes(undefined)) return 'impossible';
@@ -221,8 +245,9 @@ test.for(ROWS)(
 
     // What one case meets would change the others, so the older program has met the new fields before all.
     for (const shape of [SHAPE, SHAPE.lid]) OUTDATED.set(layoutOf(shape).signature, { place: '', unknown: '' });
-    const [http, ...inThisClient] = await Promise.all([
+    const [http, python, ...inThisClient] = await Promise.all([
       resultsBy('http', overHttp),
+      resultsBy('python', inPython),
       ...REACHES.map((reach) => resultsBy(reach, inTypeScript(writer, reach))),
     ]);
     const expected = inThisClient[0]!;
@@ -247,12 +272,18 @@ test.for(ROWS)(
     const drops = (i: number) =>
       program === 'older' &&
       cases[i]!.writes.some(
-        ([action, key]) => /^(put|delete|replaceInList|removeFromList)$/.test(action) && key === 'newer',
+        ([action, key]) =>
+          action === 'poll' ||
+          (/^(put|putNew|setLid|delete|replaceInList|removeFromList)$/.test(action) && key === 'newer'),
       );
-    const isAlsoAborted = (i: number) => drops(i) && http[i]!.ending === 'refused' && expected[i]!.ending === 'aborted';
-    const ofHttp = expected.map((one, i) => (isAlsoAborted(i) ? { ...one, ending: 'refused' } : one));
-    const isForHttp = (_: unknown, i: number) => http[i]!.ending !== 'impossible' && expected[i]!.ending !== 'refused';
-    expect.soft(http.filter(isForHttp), 'HTTP').toEqual(ofHttp.filter(isForHttp));
+    for (const [name, results] of Object.entries({ http, python })) {
+      const isAlsoAborted = (i: number) =>
+        drops(i) && results[i]!.ending === 'refused' && expected[i]!.ending === 'aborted';
+      const ofHttp = expected.map((one, i) => (isAlsoAborted(i) ? { ...one, ending: 'refused' } : one));
+      const isForHttp = (_: unknown, i: number) =>
+        results[i]!.ending !== 'impossible' && expected[i]!.ending !== 'refused';
+      expect.soft(results.filter(isForHttp), name).toEqual(ofHttp.filter(isForHttp));
+    }
     expect(
       expected.filter(({ ending, stored }) => stored.length === 0 || (program === 'newer' && ending === 'refused')),
     ).toEqual([]);

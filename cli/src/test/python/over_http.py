@@ -50,8 +50,8 @@ class Gateway:
                 return
             query["next"] = page["next"]
 
-    def events(self, **query: Any) -> Iterator[Json]:
-        for line in self.send("feed?" + urlencode(query)):
+    def events(self, path: str = "feed", **query: Any) -> Iterator[Json]:
+        for line in self.send(path + "?" + urlencode(query)):
             if line.startswith(b"data: "):
                 yield json.loads(line[6:])
 
@@ -153,7 +153,9 @@ class OverHttp(unittest.TestCase):
             self.hawser.get("entry", **self.at(key="7")),
             self.hawser.get("entries", **self.at(to="9")),
             self.hawser.commit(self.at(key="7", value=2), only_if=[self.at(key="7", version=None)]),
+            self.hawser.commit(self.at("other", key="7", value=2), only_if=[self.at(key="7", version=None)]),
             self.hawser.commit(self.at(key="7", value=2)),
+            self.hawser.commit(self.at(key="7", op="update", add={"kg": 1})),
             self.hawser.commit(self.at(key="7", op="delete")),
         ):
             self.assertEqual(answer["status"], 400, answer)
@@ -190,6 +192,85 @@ class OverHttp(unittest.TestCase):
         with ThreadPoolExecutor(4) as threads:
             list(threads.map(count, [10] * 4))
         self.assertEqual(self.hawser.get("entry", **self.at(key="n"))["value"], 40)
+
+    def test_as_many_conditions_as_writes(self) -> None:
+        keys = range(10_000)
+        absent = [self.at(key=key, absent=True) for key in keys]
+        self.write(*(self.at(key=key, value=0) for key in keys), only_if=absent)
+        version = self.hawser.get("entry", **self.at(keyJson=0))["version"]
+        unchanged = [self.at(key=key, version=version) for key in keys]
+        self.write(only_if=unchanged)
+        for change in (self.at(key=9_999, value=1), self.at(key=9_999, op="delete"), self.at(key=5, value=1)):
+            self.write(change)
+            for count in (0, 1):
+                answer = self.hawser.commit(*[self.at("other", key="A", value=1)] * count, only_if=unchanged)
+                self.assertEqual((answer["outcome"], "staleAt" in answer), ("aborted", True), answer)
+        self.assertEqual(self.hawser.commit(only_if=absent)["status"], 409)
+
+    def test_updates(self) -> None:
+        crane = self.at(key="QC1", op="update")
+        self.write(self.at(key="QC1", value={"lifts": 0, "state": "idle", "name": "a"}), self.at(key="plain", value=1))
+
+        def lift(_: int) -> int:
+            with closing(Gateway()) as hawser:
+                return int(hawser.commit({**crane, "add": {"lifts": 1}, "returning": ["lifts"]})["values"][0]["lifts"])
+
+        with ThreadPoolExecutor(4) as threads:
+            self.assertEqual(sorted(threads.map(lift, range(20))), list(range(1, 21)))
+        guards = {"onlyIf": {"state": "idle", "fault": None}, "atLeast": {"lifts": 20}, "atMost": {"lifts": 20}}
+        first = {**crane, **guards, "set": {"state": "busy"}, "max": {"lifts": 30}, "returning": ["lifts"]}
+        answer = self.hawser.commit(first, {**crane, "min": {"lifts": 25}, "returning": ["lifts"]})
+        self.assertEqual(answer["values"], [{"lifts": 30}, {"lifts": 25}])
+        self.assertEqual(self.hawser.post("resolve", id=answer["id"])["values"], answer["values"])
+        failures: list[tuple[int, Json]] = [
+            (409, {**crane, "onlyIf": {"state": "idle"}}),
+            (409, {**crane, "atMost": {"lifts": 24}}),
+            (409, {**crane, "key": "absent", "set": {"a": 1}}),
+            (409, {**crane, "key": "plain", "set": {"a": 1}}),
+            (400, {**crane, "add": {"name": 1}}),
+            (400, {**crane, "add": {"missing": 1}}),
+            (400, {**crane, "add": {"lifts": 2**63 - 1}}),
+        ]
+        for status, write in failures:
+            for count in (0, 1):
+                answer = self.hawser.commit(*[{**crane, "set": {"name": "b"}}] * count, write)
+                self.assertEqual((answer["status"], answer.get("staleAt")), (status, None), (write, answer))
+        stored = self.hawser.get("entry", **self.at(key="QC1"))["value"]
+        self.assertEqual(stored, {"lifts": 25, "state": "busy", "name": "a"})
+
+    def test_an_update_drops_no_unknown_field(self) -> None:
+        keys = range(500)
+        self.write(*(self.at(key=key, value={"lid": {"colour": "red", "lock": key}}) for key in keys))
+        updates = [self.at(key=key, op="update", set={"lid": None}) for key in keys]
+        self.assertEqual(self.hawser.commit(*updates)["knows"], [{"lid": ["colour", "lock"]}])
+        self.write(*({**update, "knows": [{"lid": ["colour", "lock"]}]} for update in updates))
+
+    def test_takes_and_bounds(self) -> None:
+        jobs, free = self.at("jobs", kind="queue"), self.at("free", kind="counter", op="add", bounds={"min": 0})
+        self.write({**jobs, "value": {"lift": 1}}, {**jobs, "value": "b"}, {**free, "value": 1})
+        first, second = ({**jobs, "op": "take", "version": job["version"]} for job in self.hawser.entries(**jobs))
+        self.assertIn("staleAt", self.hawser.commit(second))
+        self.assertEqual(self.hawser.commit(first)["knows"], ["lift"])
+        first["knows"] = ["lift"]
+        self.assertEqual(self.hawser.commit(first, {**free, "value": -1}, {**free, "value": -1})["status"], 409)
+        self.write(first, second, {**free, "value": -1, "key": None})
+        self.assertEqual(self.hawser.commit(second)["status"], 409)
+
+    def test_watch(self) -> None:
+        self.write(self.at(key="A", value=1), self.at(key="B", value=2, op="acquire", lease="a" * 16, ttlMillis=60_000))
+        self.assertTrue(self.hawser.post("lease", **self.at(key="B", lease="a" * 16))["held"])
+        self.assertFalse(self.hawser.post("lease", **self.at(key="B", lease="b" * 16))["held"])
+        stored = list(self.hawser.entries(**self.at()))
+        with closing(Gateway()) as reader:
+            stream = reader.send("watch?" + urlencode({"pattern": self.share}))
+            self.assertEqual(stream.headers["X-Accel-Buffering"], "no")
+            self.assertEqual(json.loads(stream.readline()[6:]), {"entries": stored})
+            position = next(line for line in stream if line.startswith(b"id: "))[4:].strip()
+        self.write(self.at(key="A", op="delete"), self.at("moves", kind="counter", op="add", value=3))
+        with closing(Gateway()) as reader:
+            event = next(one for one in reader.events("watch", pattern=self.share, after=position) if one["entries"])
+        self.assertEqual(event["entries"][0], self.at(kind="map", key="A", version=None))
+        self.assertEqual(event["entries"][1:], list(self.hawser.entries(**self.at("moves", kind="counter"))))
 
     def test_ids(self) -> None:
         add = self.at("moves", kind="counter", op="add", value=1)
@@ -265,6 +346,8 @@ class OverHttp(unittest.TestCase):
             "post consumers": ({**consumer, "consumer": "spy"}, {"status": 403}),
             # It is not told of consumers that it may not read, and removes nothing.
             "post remove-consumer": ({"consumer": "payroll"}, {"status": 200}),
+            "get watch": ({"pattern": self.share}, {"status": 403}),
+            "post lease": (self.at(key="A", lease="0123456789abcdef", end=True), {"status": 403}),
             "get feed": (consumer, {"status": 403}),
             "post acknowledge": ({**consumer, "position": position}, {"status": 403}),
         }
@@ -293,6 +376,19 @@ class OverHttp(unittest.TestCase):
             (self.hawser.commit(good, iff=[]), 400, '"iff" does not belong'),
             (self.hawser.commit({**good, "knows": "number"}), 400, '"knows" must be a list'),
             (self.hawser.commit({**good, "knows": ["n" * 70_000]}), 400, "64 KiB"),
+            (self.hawser.commit(), 400, "at least one"),
+            (self.hawser.commit(self.at(key="A", op="update", set=7)), 400, '"set" must give'),
+            (self.hawser.commit(self.at(key="A", op="update", add={"kg": "7"})), 400, "only numbers"),
+            (self.hawser.commit(self.at(key="A", op="update", set={"kg": 1}, add={"kg": 1})), 400, "both"),
+            (self.hawser.commit(self.at(key="A", op="update", add=dict.fromkeys("abcdefghijklmnopq", 1))), 400, "16"),
+            (self.hawser.commit(self.at(key="A", op="update", value={})), 400, '"value" does not belong'),
+            (self.hawser.commit(self.at(kind="queue", op="take")), 400, '"version"'),
+            (self.hawser.commit(self.at(kind="list", key="A", op="moveAfter")), 400, '"anchor"'),
+            (self.hawser.commit(self.at(kind="counter", value=1, bounds={"min": 1, "max": 0})), 400, "above"),
+            (self.hawser.commit({**good, "op": "acquire", "lease": "mine"}), 400, "hexadecimal"),
+            (self.hawser.commit({**good, "op": "acquire", "lease": "0" * 16}), 400, "ttlMillis"),
+            (self.hawser.commit(good, only_if=[self.at(key="A", absent=True)] * 10_001), 400, "10000"),
+            (self.hawser.get("watch", pattern=self.share, after="7"), 400, "position"),
             (self.hawser.commit(good, id="7"), 400, "id"),
             (self.hawser.commit(good, {**good, "share": "yard/none"}), 404, "yard/none"),
             (self.hawser.ask("commit", b'{"writes": [], "writes": []}'), 400, "Duplicate"),

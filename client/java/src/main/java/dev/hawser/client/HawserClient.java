@@ -462,6 +462,11 @@ public final class HawserClient implements Hawser {
         return engine.leases.on((StoredRef<V>) map.ref(key), timeToLive);
     }
 
+    /** Passes on one word of a lease that another program holds. */
+    public void keepLease(String share, long token, boolean ends) {
+        engine.inbox.post(() -> engine.connection.send(new ToGateway.KeepLease(share, token, ends)));
+    }
+
     @Override
     public ConnectionState state() {
         return closing ? ConnectionState.CLOSED : engine.connection.state();

@@ -161,8 +161,12 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate
 
     /** Reads the history without a consumer. It fails with {@link NotRetainedException} if that would skip commits. */
     public CompletableFuture<HistoryPage> page(String pattern, HistoryPosition after) {
+        return page(pattern, after, HistoryPage.MAX_BYTES);
+    }
+
+    CompletableFuture<HistoryPage> page(String pattern, HistoryPosition after, int maxBytes) {
         return asker.ask(
-                        number -> new ToGateway.ReadFeed(number, pattern, after, HistoryPage.MAX_BYTES),
+                        number -> new ToGateway.ReadFeed(number, pattern, after, maxBytes),
                         ToProcess.class)
                 .thenCompose(this::requireRetained)
                 .thenApply(reply -> ((ToProcess.FeedPage) reply).page());

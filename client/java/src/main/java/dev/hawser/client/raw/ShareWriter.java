@@ -347,6 +347,20 @@ public final class ShareWriter implements ShareReader {
         return inBase(key);
     }
 
+    /**
+     * Tells whether the snapshot's object, or its absence, passes a test, and counts the key as read. One that has not been fetched is taken to
+     * pass. If it then does not, this run is never sent, and the next is told so.
+     */
+    public boolean passes(Key key, Predicate<byte @Nullable []> test) {
+        if (run.assumptions == null || !isUnfetched(key)) {
+            dependOn(key);
+            return test.test(inBase(key));
+        }
+        reads.add(key);
+        var finding = assume(key, found -> !test.test(found.object()));
+        return finding == null || test.test(finding.object());
+    }
+
     private boolean isUnfetched(Key key) {
         return remote != null && remote.copy.missingOf(Selection.of(key)) != null;
     }

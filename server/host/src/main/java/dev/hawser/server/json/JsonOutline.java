@@ -22,8 +22,8 @@ import java.nio.charset.StandardCharsets;
  * thirty times the room of its text.
  */
 public final class JsonOutline {
-    /** The largest commit has 10,000 writes of seven nodes each. */
-    private static final int MAX_NODES = 100_000;
+    /** The largest commit has 10,000 writes of seven nodes each, and as many conditions of six. */
+    private static final int MAX_NODES = 140_000;
 
     private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)

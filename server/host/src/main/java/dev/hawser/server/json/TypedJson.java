@@ -286,7 +286,7 @@ public final class TypedJson {
                 : key instanceof Long ? KeyType.INTEGER : key instanceof UUID ? KeyType.UUID : KeyType.TUPLE;
     }
 
-    static long toLong(JsonNode json) {
+    public static long toLong(JsonNode json) {
         Slice value = Slice.of(toValue(json));
         require(Tag.INTEGER.marks(value), "a counter or a generation must be an integer");
         return Values.toLong(value);

@@ -47,6 +47,13 @@ record Arguments(ObjectNode members) {
         return TypedJson.textIn(members, name);
     }
 
+    /** Removes a member, and returns its text. */
+    String take(String name) {
+        String text = text(name);
+        members.remove(name);
+        return text;
+    }
+
     String text(String name, String otherwise) {
         return has(name) ? text(name) : otherwise;
     }

@@ -27,9 +27,15 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
     /** To resolve an id takes every group, and one that is down must not hold up the other groups' aborts for long. */
     private static final long PATIENCE_SECONDS = 2;
 
-    CompletableFuture<Answer> to(@Nullable Outcome<?> outcome, @Nullable Throwable failure) {
+    CompletableFuture<Answer> to(@Nullable Outcome<?> outcome, @Nullable CommitRun last, @Nullable Throwable failure) {
         Answer own = failure != null ? Answer.ofFailure(failure) : ofThisRequest(outcome);
         own.body().put("id", id.toString());
+        if (last != null && outcome instanceof Outcome.Committed && !last.results.isEmpty()) {
+            ArrayNode values = own.body().putArray("values");
+            last.results.forEach(result -> values.add(Reads.VALUES.ofObject(result.encoded())));
+        } else if (last != null && outcome instanceof Outcome.Aborted && last.staleAt() != 0) {
+            own.body().put("staleAt", last.staleAt());
+        }
         if (outcome instanceof Outcome.Committed || own.status() == 429 || own.status() >= 500) {
             // Resolving would feed an overload, and would end an id that the caller is about to send again.
             return CompletableFuture.completedFuture(own);

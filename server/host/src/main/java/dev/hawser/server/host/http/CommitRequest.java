@@ -1,5 +1,9 @@
 package dev.hawser.server.host.http;
 
+import dev.hawser.client.collections.StoredCounter;
+import dev.hawser.SharedCounter;
+import dev.hawser.kernel.lookup.Selection;
+import dev.hawser.kernel.values.LeaseNote;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
@@ -32,9 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One transaction that is given as conditions and writes. All of it is checked before anything is sent. */
 final class CommitRequest {
-    /** Each takes a round trip. */
-    private static final int MAX_CONDITIONS = 100;
-
+    private static final int MAX_CONDITIONS = 10_000;
     private static final int MAX_WRITES = 10_000;
 
     /** What each copy of a write takes beyond its value. */
@@ -42,17 +44,24 @@ final class CommitRequest {
 
     private static final int MAX_KNOWS_CHARS = 64 << 10;
 
-    private record Step(String share, Consumer<ShareWriter> action) {}
+    private static final Map<String, Write.Where> PLACES = Map.of(
+            "append", Write.Where.LAST,
+            "insertBefore", Write.Where.BEFORE,
+            "insertAfter", Write.Where.AFTER,
+            "moveBefore", Write.Where.BEFORE,
+            "moveAfter", Write.Where.AFTER);
 
     private final TransactionId id;
     private final TransactionOptions options;
-    private final List<Step> steps = new ArrayList<>();
+    private final List<Consumer<CommitRun>> steps = new ArrayList<>();
+    private final Conditions conditions = new Conditions();
     private final List<JsonEntry> written = new ArrayList<>();
     private final IdentityHashMap<JsonEntry, byte[]> objects = new IdentityHashMap<>();
     private final List<Consumer<Removals>> effects = new ArrayList<>();
     private final Map<String, FieldNames> knowsByText = new HashMap<>();
     private int knowsChars;
     private final NamedShares shares = new NamedShares();
+    private volatile @Nullable CommitRun lastRun;
 
     CommitRequest(Arguments body) {
         body.only("id", "label", "if", "writes");
@@ -64,9 +73,10 @@ final class CommitRequest {
         options = TransactionOptions.labelled(body.text("label", ""))
                 .untilDurable()
                 .withId(id);
-        addAll("if", body.list("if", MAX_CONDITIONS), this::addCondition);
+        List<Arguments> required = body.list("if", MAX_CONDITIONS);
+        addAll("if", required, this::addCondition);
         List<Arguments> writes = body.list("writes", MAX_WRITES);
-        TypedJson.require(!writes.isEmpty(), "\"writes\" must have at least one write");
+        TypedJson.require(!writes.isEmpty() || !required.isEmpty(), "\"writes\" must have at least one write, unless \"if\" has a condition");
         addAll("writes", writes, this::addWrite);
     }
 
@@ -75,7 +85,7 @@ final class CommitRequest {
         // small requests.
         long bytes = written.stream()
                 .mapToLong(entry -> entry.object().length + BYTES_PER_WRITE)
-                .sum();
+                .sum() + (long) BYTES_PER_WRITE * conditions.count();
         claim.hold(Math.max(claim.heldBytes(), HttpApi.COPIES_OF_A_BODY * Math.min(bytes, HttpApi.MAX_BODY_BYTES)));
         return shares.findAll(hawser)
                 .thenComposeAsync(
@@ -87,20 +97,23 @@ final class CommitRequest {
                             return hawser.runAsync(options, tx -> takeSteps(tx, removals));
                         },
                         claim)
-                .handle(new CommitAnswer(hawser, id)::to)
+                .handle((outcome, failure) -> new CommitAnswer(hawser, id).to(outcome, lastRun, failure))
                 .thenCompose(answer -> answer);
     }
 
     private void takeSteps(Transaction tx, Removals removals) {
-        boolean isDoomed = false;
-        for (Step step : steps) {
-            ShareWriter share = Raw.writer(tx, shares.get(step.share()));
-            step.action().accept(share);
-            isDoomed |= share.hasFalseGuard();
-        }
-        // A script whose condition is false must hear that what it read is stale, and not that it lacks a newer field.
-        if (!isDoomed) {
-            removals.check(name -> Raw.writer(tx, shares.get(name)));
+        var run = new CommitRun(tx, shares);
+        lastRun = run;
+        try {
+            steps.forEach(step -> step.accept(run));
+            conditions.check(run);
+            // A script whose condition is false must hear that what it read is stale, and not that it lacks a newer field.
+            if (!run.isDoomed()) {
+                removals.check(run::share, run.taken);
+                run.check();
+            }
+        } finally {
+            run.end();
         }
     }
 
@@ -115,6 +128,13 @@ final class CommitRequest {
     }
 
     private void addCondition(Arguments condition) {
+        if (condition.has("lease")) {
+            JsonNode token = condition.members().remove("lease");
+            HeldLease lease = HeldLease.of(token, JsonEntry.ofPlace(condition.members()));
+            shares.add(lease.share());
+            steps.add(lease::require);
+            return;
+        }
         JsonNode version = condition.members().path("version");
         // Some generated clients leave a null out.
         TypedJson.require(
@@ -123,41 +143,68 @@ final class CommitRequest {
                         : version.isTextual() || version.isNull(),
                 "\"version\" must be that of a read. For an entry that must be absent, give null, or \"absent\": true");
         JsonEntry place = JsonEntry.ofPlace(condition.members().without(List.of("version", "absent")));
-        CollectionKey collection = place.collection();
-        add(place, share -> {
-            if (collection != null) {
-                new KeyTypeCheck(collection).toRead(share);
-            }
-            ObjectVersions.require(share, Objects.requireNonNull(place.key()), version.textValue());
-        });
+        shares.add(place.share());
+        conditions.add(place, version.textValue());
     }
 
     private void addWrite(Arguments write) {
+        // Some generated clients send a null for each member that is not set.
+        write.members().properties().removeIf(member -> member.getValue().isNull() && !member.getKey().equals("value"));
         String operation = switch (write.text("kind", "map")) {
             case "counter" -> write.choice("op", "put", "add", "delete");
-            case "queue" -> write.choice("op", "append");
-            case "list" -> write.choice("op", "put", "overwrite", "append", "delete", "discard");
+            case "queue" -> write.choice("op", "append", "take", "discard");
+            case "list" -> write.choice("op", "put", "overwrite", "update", "append", "insertBefore", "insertAfter", "moveBefore", "moveAfter", "delete", "discard");
             case "set" -> write.choice("op", "put", "delete");
-            default -> write.choice("op", "put", "overwrite", "delete", "discard");
+            default -> write.choice("op", "put", "overwrite", "update", "acquire", "delete", "discard");
         };
         write.members().remove("op");
         FieldNames knows = knowsOf(write.members().remove("knows"));
-        boolean deletes = operation.equals("delete") || operation.equals("discard");
-        JsonEntry entry = deletes ? JsonEntry.ofPlace(write.members()) : JsonEntry.of(write.members());
-        CollectionKey collection = entry.collection();
-        if (collection == null) {
-            throw new IllegalArgumentException("\"collection\" is missing");
+        boolean hasNoValue = operation.matches("update|take|move.*|delete|discard") || write.text("kind", "map").equals("set");
+        if (hasNoValue && write.members().path("value").isNull()) {
+            write.members().remove("value");
         }
-        shares.addReferencesIn(entry.object());
-        written.add(entry);
+        if (operation.equals("update")) {
+            addUpdate(write, knows);
+        } else if (operation.startsWith("move")) {
+            String anchor = write.take("anchor");
+            JsonEntry entry = note(JsonEntry.ofPlace(write.members()));
+            Write place = placing(entry, operation, anchor);
+            add(entry, share -> share.write(place));
+        } else if (write.text("kind", "map").equals("counter") && !operation.equals("delete")) {
+            addToCounter(write, operation.equals("add"));
+        } else if (write.text("kind", "map").equals("queue") && !operation.equals("append")) {
+            addTake(write, operation.equals("take") ? knows : null);
+        } else {
+            addObject(write, operation, knows);
+        }
+    }
+
+    private void addObject(Arguments write, String operation, FieldNames knows) {
+        boolean deletes = operation.equals("delete") || operation.equals("discard");
+        boolean acquires = operation.equals("acquire");
+        String anchor = operation.startsWith("insert") ? write.take("anchor") : "";
+        JsonNode token = acquires ? write.members().remove("lease") : null;
+        JsonNode ttl = acquires ? write.members().remove("ttlMillis") : null;
+        JsonEntry entry = note(deletes ? JsonEntry.ofPlace(write.members()) : JsonEntry.of(write.members()));
+        CollectionKey collection = Objects.requireNonNull(entry.collection());
         Key key = Objects.requireNonNull(entry.key());
-        add(entry, new KeyTypeCheck(collection)::toWrite);
+        if (acquires) {
+            HeldLease lease = HeldLease.of(token, entry);
+            long ttlMillis = ttl != null && ttl.isInt() ? ttl.intValue() : 0;
+            TypedJson.require(
+                    LeaseNote.MIN_TTL_MILLIS <= ttlMillis && ttlMillis <= LeaseNote.MAX_TTL_MILLIS,
+                    "\"ttlMillis\" must be from 2000 to 86400000");
+            steps.add(run -> lease.acquire(run, ttlMillis));
+        }
         if (collection.kind() == CollectionKind.LIST) {
-            add(entry, share -> order(share, deletes ? "delete" : operation, collection, key));
+            Write place = deletes
+                    ? new Write.Unplace(collection.prefix(), elementOf(collection, key))
+                    : PLACES.containsKey(operation) ? placing(entry, operation, anchor) : null;
+            add(entry, share -> order(share, key, place));
         }
         if (collection.kind() == CollectionKind.QUEUE) {
             effects.add(removals -> removals.addToQueue(objectOf(entry)));
-        } else if (operation.equals("append")) {
+        } else if (PLACES.containsKey(operation)) {
             effects.add(removals -> removals.addToList(entry.share(), key, objectOf(entry)));
         } else if (collection.kind() != CollectionKind.COUNTER
                 && !collection.kind().isSet()) {
@@ -165,17 +212,70 @@ final class CommitRequest {
             effects.add(removals ->
                     removals.add(entry.share(), key, deletes ? null : objectOf(entry), drops ? null : knows));
         }
-        add(
-                entry,
-                share -> share.write(
-                        switch (operation) {
-                            case "delete", "discard" -> new Change.Delete(key);
-                            case "add" -> new Change.Add(key, Counter.valueOf(entry.object()));
-                            default ->
-                                collection.kind() == CollectionKind.QUEUE
-                                        ? new Write.Append(key, objectOf(entry))
-                                        : new Change.Put(key, objectOf(entry));
-                        }));
+        add(entry, share -> share.write(deletes
+                ? new Change.Delete(key)
+                : collection.kind() == CollectionKind.QUEUE
+                        ? new Write.Append(key, objectOf(entry))
+                        : new Change.Put(key, objectOf(entry))));
+    }
+
+    private void addUpdate(Arguments write, FieldNames knows) {
+        var update = new FieldUpdate(write);
+        JsonEntry place = JsonEntry.ofPlace(write.members().without(FieldUpdate.MEMBERS));
+        JsonEntry entry = note(new JsonEntry(place.share(), place.collection(), place.key(), update.patch));
+        Key key = Objects.requireNonNull(entry.key());
+        steps.add(run -> update.write(run, run.share(entry.share()), key, objectOf(entry), knows));
+    }
+
+    private void addToCounter(Arguments write, boolean adds) {
+        Arguments bounds = Arguments.of(Objects.requireNonNullElse(write.members().remove("bounds"), Answer.object())).only("min", "max");
+        long min = bounds.has("min") ? TypedJson.toLong(bounds.members().get("min")) : Long.MIN_VALUE;
+        long max = bounds.has("max") ? TypedJson.toLong(bounds.members().get("max")) : Long.MAX_VALUE;
+        TypedJson.require(min <= max, "a counter's \"min\" is above its \"max\"");
+        JsonEntry entry = note(JsonEntry.of(write.members()));
+        long value = Counter.valueOf(entry.object());
+        steps.add(run -> {
+            SharedCounter counter = new StoredCounter(shares.get(entry.share()), write.text("collection")).bounded(min, max);
+            if (adds) {
+                counter.add(run.tx, value);
+            } else {
+                counter.set(run.tx, value);
+            }
+        });
+    }
+
+    /** Its caller names the version, and so has the value even if the answer is lost. Without names, it drops whatever that is. */
+    private void addTake(Arguments write, @Nullable FieldNames knows) {
+        String version = write.only("share", "collection", "kind", "version").take("version");
+        String name = write.text("share");
+        var first = new Selection(CollectionKey.of(write.text("collection"), CollectionKind.QUEUE).range(), 1, false);
+        shares.add(name);
+        steps.add(run -> {
+            ShareWriter share = run.share(name);
+            run.countRead(share);
+            Map.Entry<Key, byte[]> head = share.select(first).stream().findFirst().orElse(null);
+            // What this commit has appended is not in the queue yet.
+            if (head == null || !version.equals(ObjectVersions.of(share.base().get(head.getKey())))) {
+                run.failAsStale(share, first.range().from());
+                return;
+            }
+            share.write(new Change.Delete(head.getKey()));
+            if (knows != null) {
+                run.taken.add(new Removals.Taken(name, head.getKey(), knows));
+            }
+        });
+    }
+
+    /** Does what every write of an entry needs. */
+    private JsonEntry note(JsonEntry entry) {
+        CollectionKey collection = entry.collection();
+        if (collection == null) {
+            throw new IllegalArgumentException("\"collection\" is missing");
+        }
+        shares.addReferencesIn(entry.object());
+        written.add(entry);
+        add(entry, new KeyTypeCheck(collection)::toWrite);
+        return entry;
     }
 
     /** The writes of a large commit mostly have the same text, which is read once. */
@@ -191,24 +291,35 @@ final class CommitRequest {
                 });
     }
 
-    /** Keeps a list's order in step with its values: only an element that is there can be replaced, and only one that is not appended. */
-    private static void order(ShareWriter share, String operation, CollectionKey list, Key key) {
-        Key element =
-                Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
-        if (operation.equals("delete")) {
-            share.write(new Write.Unplace(list.prefix(), element));
-            return;
-        }
-        boolean mustBeThere = !operation.equals("append");
+    /** Keeps a list's order in step with its values: only an element that is there can be replaced, and only one that is not added. */
+    private static void order(ShareWriter share, Key key, @Nullable Write place) {
+        boolean mustBeThere = place == null;
         List<Write> earlier = share.writesTo(key);
-        if (earlier.isEmpty()) {
+        if (place instanceof Write.Unplace) {
+            share.write(place);
+            return;
+        } else if (earlier.isEmpty()) {
             share.guard(new Guard.Presence(key, mustBeThere));
         } else if (mustBeThere == (earlier.get(earlier.size() - 1) instanceof Change.Delete)) {
             share.failGuard(key);
         }
-        if (operation.equals("append")) {
-            share.write(new Write.Place(list.prefix(), element, Write.Where.LAST, Key.EMPTY, false));
+        if (place != null) {
+            share.write(place);
         }
+    }
+
+    private static Write placing(JsonEntry entry, String operation, String anchor) {
+        CollectionKey list = Objects.requireNonNull(entry.collection());
+        return new Write.Place(
+                list.prefix(),
+                elementOf(list, Objects.requireNonNull(entry.key())),
+                Objects.requireNonNull(PLACES.get(operation)),
+                elementOf(list, list.keyOf(anchor)),
+                operation.startsWith("move"));
+    }
+
+    private static Key elementOf(CollectionKey list, Key key) {
+        return Key.wrap(Arrays.copyOfRange(key.bytes(), list.entries().from().length(), key.length()));
     }
 
     private byte[] objectOf(JsonEntry entry) {
@@ -217,6 +328,6 @@ final class CommitRequest {
 
     private void add(JsonEntry entry, Consumer<ShareWriter> step) {
         shares.add(entry.share());
-        steps.add(new Step(entry.share(), step));
+        steps.add(run -> step.accept(run.share(entry.share())));
     }
 }

@@ -41,14 +41,7 @@ final class EventStream {
     }
 
     void start() {
-        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
-                .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
-                .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                // Without this, nginx holds events back until its buffer is full.
-                .set("X-Accel-Buffering", "no")
-                .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        caller.channel().writeAndFlush(head);
+        caller.beginEvents();
         sendPage();
     }
 
@@ -59,7 +52,7 @@ final class EventStream {
                 return;
             }
             caller.claim().tryHold(events.heldBytes());
-            send(text).addListener(written -> {
+            caller.send(text).addListener(written -> {
                 if (written.isSuccess()) {
                     sendPage();
                 } else {
@@ -99,11 +92,6 @@ final class EventStream {
             caller.channel().close();
             return;
         }
-        send("event: error\ndata: " + Answer.ofFailure(failure).body() + "\n\n");
-        caller.send(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
-    }
-
-    private ChannelFuture send(String text) {
-        return caller.send(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
+        caller.endEvents(failure);
     }
 }

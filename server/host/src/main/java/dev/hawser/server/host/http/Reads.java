@@ -39,7 +39,7 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
 
     static final TypedJson VALUES = new TypedJson(Reference::generation);
 
-    private static final int MAX_WHOLE_BYTES = 8 << 20;
+    static final int MAX_WHOLE_BYTES = 8 << 20;
 
     CompletableFuture<Answer> entry(Arguments query) {
         query.only("share", "collection", "kind", "key", "keyJson");

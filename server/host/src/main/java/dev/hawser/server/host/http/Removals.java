@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * {@link Finding} is kept of each, and one alone has the run repeated.
  */
 final class Removals {
-    private static final int MAX_NAMES_SHOWN = 500;
+    static final int MAX_NAMES_SHOWN = 500;
 
     /** Says that a write would remove a field that its program does not name. */
     static final class UnknownFieldException extends IllegalArgumentException {
@@ -103,10 +103,18 @@ final class Removals {
         return values.computeIfAbsent(ByteBuffer.wrap(object), same -> same);
     }
 
+    /** The first value of a queue, whose key only a run can tell. */
+    record Taken(String share, Key key, FieldNames knows) {}
+
     /** Throws if the run would lose a field, and otherwise makes it rest on what has been found. */
-    void check(Function<String, ShareWriter> shares) {
-        List<Removal> checked =
-                removals.values().stream().filter(removal -> removal.isChecked).toList();
+    void check(Function<String, ShareWriter> shares, List<Taken> taken) {
+        List<Removal> checked = new ArrayList<>(removals.values());
+        checked.removeIf(removal -> !removal.isChecked);
+        for (Taken head : taken) {
+            var removal = new Removal(new Place(head.share, head.key));
+            removal.knows = head.knows;
+            checked.add(removal);
+        }
         var firstChanged = new AtomicReference<@Nullable Removal>();
         var hasEnded = new AtomicBoolean();
         var judged = new HashMap<Removal, Finding>();
@@ -200,22 +208,24 @@ final class Removals {
         }
         List<List<String>> lost =
                 LostFields.of(stored, former.need == Need.COPY ? loser.successor : null, loser.knows, MAX_NAMES_SHOWN);
-        var needed = new FieldNames().addAll(loser.knows.toJson());
+        throw refusal(loser.place.share, key, lost, loser.knows, loser.successor == null ? "discard" : "overwrite");
+    }
+
+    /** Takes the paths of the fields that would be lost, and the operation that would drop them on purpose. */
+    static UnknownFieldException refusal(String share, Key key, List<List<String>> lost, FieldNames knows, String dropper) {
+        var needed = new FieldNames().addAll(knows.toJson());
         for (List<String> path : lost) {
             FieldNames names = needed;
             for (String name : path) {
                 names = names.add(name);
             }
         }
-        throw new UnknownFieldException(
+        return new UnknownFieldException(
                 ("The write would drop the field '%.200s' of %s:%s. Send the record back as you read it. If your program knows these fields,"
                                 + " add \"knows\": %.4000s to the write. To drop whatever is there, use \"op\": \"%s\".")
                         .formatted(
                                 String.join(".", lost.get(0)),
-                                loser.place.share,
-                                CollectionKey.describe(key),
-                                needed.toJson(),
-                                loser.successor == null ? "discard" : "overwrite"),
+share, CollectionKey.describe(key), needed.toJson(), dropper),
                 needed.toJson());
     }
 }

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.http;
 
+import dev.hawser.client.feed.LiveScan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.hawser.Feed;
@@ -35,6 +36,8 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
                         .remove(arguments.only("consumer").text("consumer"))
                         .thenApply(wasThere -> Answer.ok(Answer.object()));
             case "GET /v1/feed" -> follow(arguments, lastEventId);
+            case "GET /v1/watch" -> watch(arguments.only("pattern", "after"), lastEventId);
+            case "POST /v1/lease" -> HeldLease.keep(hawser, arguments);
             case "POST /v1/acknowledge" -> acknowledge(arguments.only("consumer", "pattern", "position"));
             default ->
                 CompletableFuture.completedFuture(
@@ -80,6 +83,12 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
             new EventStream(caller, feed).start();
             return new CompletableFuture<>();
         });
+    }
+
+    private CompletableFuture<Answer> watch(Arguments query, @Nullable String lastEventId) {
+        String after = lastEventId == null && query.has("after") ? query.text("after") : lastEventId;
+        return LiveScan.start(hawser.feeds(), query.text("pattern"), after)
+                .thenCompose(scan -> new WatchStream(caller, scan).start());
     }
 
     private CompletableFuture<Answer> acknowledge(Arguments body) {

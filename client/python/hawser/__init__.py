@@ -1,0 +1,10 @@
+"""Live copies of shares, and optimistic transactions on them. See docs/python.md."""
+from ._client import Hawser, Lease
+from ._collections import Counter, List, Map, Queue, Set
+from ._errors import Aborted, HawserError, KeyOccupied, OutcomeUnknown, Refused, Unavailable
+from ._snapshot import Snapshot, Transaction
+
+__all__ = [
+    "Aborted", "Counter", "Hawser", "HawserError", "KeyOccupied", "Lease", "List", "Map", "OutcomeUnknown", "Queue",
+    "Refused", "Set", "Snapshot", "Transaction", "Unavailable",
+]

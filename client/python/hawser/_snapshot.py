@@ -1,0 +1,125 @@
+import re
+import time
+from typing import Any, Iterable, Iterator
+
+from ._errors import HawserError
+from ._values import Json, Key, decode_key, encode
+
+# A share, a collection's name and its kind.
+Place = tuple[str, str, str]
+# A value as typed JSON, and its version.
+Stored = tuple[Any, str]
+
+# A later snapshot copies only the buckets that have changed.
+_BUCKETS = 1024
+
+# Stands for a value that the gateway has yet to compute.
+UNKNOWN = object()
+
+
+class Snapshot:
+    """The watched shares at one time. It never changes, and never holds a part of a commit."""
+
+    def __init__(self, pattern: str, time: int = 0) -> None:
+        self.time = time
+        self._pattern = pattern
+        self._matches = re.compile(".*".join(map(re.escape, pattern.split("*")))).fullmatch
+        self._collections: dict[Place, dict[int, dict[Key, Stored]]] = {}
+        self._arrived = 0.0
+
+    @property
+    def silence(self) -> float:
+        """The seconds since it arrived. While the connection is well, a snapshot follows each second."""
+        return time.monotonic() - self._arrived
+
+    @property
+    def shares(self) -> list[str]:
+        """The names of the shares that have entries."""
+        return sorted({share for share, _, _ in self._collections})
+
+    def _after(self, entries: Iterable[Json], cluster_time: int) -> "Snapshot":
+        later = Snapshot(self._pattern, cluster_time)
+        later._arrived = time.monotonic()
+        collections = later._collections = dict(self._collections)
+        copied: set[Place | tuple[Place, int]] = set()
+        for entry in entries:
+            if entry["kind"] == "share":
+                for gone in [place for place in collections if place[0] == entry["share"]]:
+                    del collections[gone]
+            elif "collection" in entry:
+                place, key = (entry["share"], entry["collection"], entry["kind"]), decode_key(entry.get("key", ""))
+                if place not in copied or place not in collections:
+                    collections[place] = dict(collections.get(place, {}))
+                buckets, number = collections[place], hash(key) % _BUCKETS
+                if (place, number) not in copied or number not in buckets:
+                    buckets[number] = dict(buckets.get(number, {}))
+                copied.update((place, (place, number)))
+                if entry["version"] is not None:
+                    buckets[number][key] = (entry.get("value", True), entry["version"])
+                    continue
+                buckets[number].pop(key, None)
+                if not buckets[number]:
+                    del buckets[number]
+                if not buckets:
+                    del collections[place]
+        return later
+
+    def _buckets(self, place: Place) -> dict[int, dict[Key, Stored]]:
+        if not self._matches(place[0]):
+            raise HawserError(f"Share '{place[0]}' is not watched, as it does not match '{self._pattern}'.")
+        return self._collections.get(place, {})
+
+    def _find(self, place: Place, key: Key) -> Stored | None:
+        buckets = self._buckets(place)
+        held = next(iter(next(iter(buckets.values())))) if buckets else key
+        if not isinstance(key, type(held)):
+            raise TypeError(f"{place[0]}:{place[1]} has keys such as {held!r}, and so none such as {key!r}.")
+        return buckets.get(hash(key) % _BUCKETS, {}).get(key)
+
+    def _version(self, place: Place, key: Key) -> str | None:
+        return (self._find(place, key) or (None, None))[1]
+
+    def _read(self, place: Place, key: Key) -> Any:
+        return (self._find(place, key) or (None, None))[0]
+
+    def _scan(self, place: Place) -> Iterator[tuple[Key, Stored]]:
+        return (item for bucket in self._buckets(place).values() for item in bucket.items())
+
+
+class Transaction:
+    """One run of a body. Its reads see its own writes, and the commit is checked against them."""
+
+    def __init__(self, snapshot: Snapshot) -> None:
+        self._snapshot = snapshot
+        self._versions: dict[tuple[Place, Key], str | None] = {}
+        self._own: dict[tuple[Place, Key], Any] = {}
+        self._taken: dict[Place, int] = {}
+        self._conditions: list[Json] = []
+        self._writes: list[Json] = []
+        self._is_over = False
+
+    def _read(self, place: Place, key: Key) -> Any:
+        if (place, key) not in self._own:
+            self._versions[place, key] = self._snapshot._version(place, key)
+            return self._snapshot._read(place, key)
+        if self._own[place, key] is UNKNOWN:
+            raise HawserError(f"{place[0]}:{place[1]}/{key} cannot be read after the run's own update. Read it first.")
+        return self._own[place, key]
+
+    def _scan(self, place: Place) -> Iterator[tuple[Key, Stored]]:
+        raise HawserError("A body cannot scan, as its commit would not be checked against that. Scan a snapshot first.")
+
+    def _write(self, write: Json) -> None:
+        if self._is_over:
+            raise HawserError("Use a transaction only inside its body.")
+        self._writes.append(write)
+
+    def _request(self, with_writes: bool) -> Json:
+        reads = [{**address(place, key), "version": version} for (place, key), version in self._versions.items()]
+        return {"if": reads + self._conditions, "writes": self._writes} if with_writes else {"if": reads, "writes": []}
+
+
+def address(place: Place, key: Key) -> Json:
+    share, collection, kind = place
+    keyed = {} if kind in ("counter", "queue") else {"key": encode(key)}
+    return {"share": share, "collection": collection, **keyed, **({} if kind == "map" else {"kind": kind})}

@@ -1,0 +1,209 @@
+package dev.hawser.server.host.http;
+
+import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.Values;
+import dev.hawser.server.json.TypedJson;
+import java.util.TreeSet;
+import dev.hawser.kernel.values.Tag;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.compute.Program;
+import java.util.function.Predicate;
+import dev.hawser.kernel.compute.Operands;
+import dev.hawser.kernel.compute.Op;
+import org.jspecify.annotations.Nullable;
+import java.util.NavigableSet;
+import dev.hawser.kernel.bytes.MalformedException;
+import java.util.List;
+import dev.hawser.kernel.keys.Key;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.compute.FieldType;
+import dev.hawser.kernel.compute.ComputeException;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.ByteReader;
+import java.util.function.BiConsumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Arrays;
+import java.util.ArrayList;
+/** A write that sets or computes some fields of a record. HTTP declares no types, so a field that it computes with must be stored. */
+final class FieldUpdate {
+    static final List<String> MEMBERS = List.of("set", "add", "max", "min", "onlyIf", "atLeast", "atMost", "returning");
+
+    private record Term(String field, Op op, @Nullable Object operand, boolean isReversed) {}
+
+    final byte[] patch;
+
+    private final byte[] expected;
+    private final List<Term> terms = new ArrayList<>();
+    private final NavigableSet<byte[]> names = new TreeSet<>(Arrays::compareUnsigned);
+
+    /** Reads the members that are an update's. */
+    FieldUpdate(Arguments write) {
+        patch = fieldsIn(write, "set");
+        // The empty name is that of a plain value, which cannot be updated.
+        ByteWriter fields = new ByteWriter().writeString("").writeBytes(Fields.NONE);
+        forEach(fieldsIn(write, "onlyIf"), (name, value) ->
+                fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
+        expected = fields.toArray();
+        addTerms(write, "atLeast", Op.AT_MOST, true);
+        addTerms(write, "atMost", Op.AT_MOST, false);
+        addTerms(write, "add", Op.PLUS, false);
+        addTerms(write, "max", Op.MAX, false);
+        addTerms(write, "min", Op.MIN, false);
+        JsonNode returning = write.members().path("returning");
+        TypedJson.require(
+                !write.has("returning") || (returning.isArray() && returning.valueStream().allMatch(JsonNode::isTextual)),
+                "\"returning\" must be a list of names");
+        returning.forEach(name -> terms.add(new Term(name.textValue(), Op.RETURN, null, false)));
+        for (Term term : terms) {
+            TypedJson.require(
+                    term.op == Op.AT_MOST || Fields.find(patch, term.field) == null,
+                    "an update cannot both set a field and compute or return it");
+            byte[] name = Values.utf8(term.field);
+            TypedJson.require(name.length > 0 && name.length <= Program.MAX_NAME_BYTES, "a computed field's name has 1 to 255 bytes");
+            names.add(name);
+        }
+        TypedJson.require(
+                names.size() <= Program.MAX_FIELDS && 4 * terms.size() <= Program.MAX_INSTRUCTIONS,
+                "an update may have 32 comparisons, computations and returned values, of 16 fields");
+    }
+
+    private static byte[] fieldsIn(Arguments write, String member) {
+        TypedJson.require(!write.has(member) || write.members().get(member).isObject(), '"' + member + "\" must give fields their values");
+        byte[] fields = write.has(member) ? TypedJson.toObject(write.members().get(member)) : Fields.NONE;
+        TypedJson.require(Fields.find(fields, "") == null, '"' + member + "\" must give fields their values");
+        return fields;
+    }
+
+    private static void forEach(byte[] fields, BiConsumer<String, Slice> action) {
+        for (var in = new ByteReader(fields); in.hasMore(); ) {
+            action.accept(Values.text(in.readSlice()), in.readSlice());
+        }
+    }
+
+    private void addTerms(Arguments write, String member, Op op, boolean isReversed) {
+        forEach(fieldsIn(write, member), (name, value) -> {
+            Object operand;
+            try {
+                operand = Operands.decode(value);
+            } catch (MalformedException other) {
+                operand = null;
+            }
+            TypedJson.require(operand != null, '"' + member + "\" takes only numbers, instants and durations");
+            terms.add(new Term(name, op, operand, isReversed));
+        });
+    }
+
+    /** Takes the patch with its references resolved. */
+    void write(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
+        keepFields(run, share, key, set, knows);
+        Program program = terms.isEmpty() ? null : program(run.results.size());
+        var guard = new Guard.Matches(key, expected);
+        if (share.leavesGuardToLeader(key) && suitsLeader(program, share.likelyAtLeader(key))) {
+            share.guard(guard);
+            if (program != null) {
+                share.addCondition(key, object -> guard.holdsFor(object) && !hasFalseGuard(program, object));
+            }
+            share.write(program == null ? new Write.PatchIfPresent(key, set) : new Write.Compute(key, set, program.encode()));
+        } else {
+            byte[] object = run.read(share, key);
+            if (!guard.holdsFor(object) || (program != null && hasFalseGuard(program, object))) {
+                share.failGuard(key);
+                return;
+            }
+            try {
+                share.write(program == null ? new Write.PatchIfPresent(key, set) : computed(key, set, program, object));
+            } catch (ComputeException failure) {
+                run.checkLast(() -> {
+                    throw new IllegalArgumentException(
+                            "%s:%s cannot be updated, as %s.".formatted(share.base().name(), CollectionKey.describe(key), failure.getMessage().replace("the any field", "the field").replace(", and has a default", "")),
+                            failure);
+                });
+            }
+        }
+        if (program != null && program.returnsValues()) {
+            run.results.add(share.run().addResult());
+        }
+    }
+
+    /** A field that is set may have held a record, whose fields go with it. */
+    private static void keepFields(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
+        if (set.length == 0) {
+            return;
+        }
+        var lost = new AtomicReference<List<List<String>>>(List.of());
+        Predicate<byte @Nullable []> losesNone = object -> {
+            lost.set(object == null ? List.of() : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN));
+            return lost.get().isEmpty() || !run.takesRefutation();
+        };
+        boolean isOwn = share.writesTo(key).stream().anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete);
+        byte[] own = isOwn ? share.peek(key) : null;
+        run.checkLast(() -> {
+            if (!(isOwn ? losesNone.test(own) : share.passes(key, losesNone))) {
+                throw Removals.refusal(share.base().name(), key, lost.get(), knows, "overwrite");
+            }
+        });
+    }
+
+    /** The leader denies an attempt with an object on which the program fails. The next run then reads that, and can say why. */
+    private static boolean suitsLeader(@Nullable Program program, byte @Nullable [] likely) {
+        try {
+            return program == null || program.run(likely) != null;
+        } catch (ComputeException e) {
+            return e.kind() == ComputeException.Kind.FALSE_GUARD;
+        }
+    }
+
+    private static boolean hasFalseGuard(Program program, byte @Nullable [] object) {
+        try {
+            program.run(object);
+            return false;
+        } catch (ComputeException e) {
+            return e.kind() == ComputeException.Kind.FALSE_GUARD;
+        }
+    }
+
+    /** Values to be returned go into a program as constants, so that the cluster keeps them with the outcome. */
+    private Write computed(Key key, byte[] set, Program program, byte @Nullable [] object) {
+        Program.Result result = program.run(object);
+        List<Program.Instruction> code = new ArrayList<>();
+        forEach(result.returned(), (name, value) -> {
+            code.add(new Program.Instruction(Op.CONSTANT, -1, Operands.decode(value)));
+            code.add(new Program.Instruction(Op.RETURN, indexOf(name), null));
+        });
+        byte[] all = Fields.combine(result.patch(), set);
+        return code.isEmpty()
+                ? new Write.PatchIfPresent(key, all)
+                : new Write.Compute(key, all, new Program(program.ordinal(), program.fields(), code).encode());
+    }
+
+    private Program program(int ordinal) {
+        List<Program.Instruction> code = new ArrayList<>();
+        for (Term term : terms) {
+            int field = indexOf(term.field);
+            var load = new Program.Instruction(Op.LOAD, field, null);
+            var constant = new Program.Instruction(Op.CONSTANT, -1, term.operand);
+            if (term.op == Op.RETURN) {
+                code.addAll(List.of(load, new Program.Instruction(Op.RETURN, field, null)));
+                continue;
+            }
+            code.addAll(term.isReversed ? List.of(constant, load) : List.of(load, constant));
+            code.add(new Program.Instruction(term.op, -1, null));
+            if (term.op != Op.AT_MOST) {
+                code.add(new Program.Instruction(Op.STORE, field, null));
+            }
+        }
+        return new Program(
+                ordinal,
+                names.stream().map(name -> new Program.Field(name, FieldType.ANY, Program.WhenAbsent.UNKNOWN)).toList(),
+                code);
+    }
+
+    private int indexOf(String field) {
+        return names.headSet(Values.utf8(field)).size();
+    }
+}

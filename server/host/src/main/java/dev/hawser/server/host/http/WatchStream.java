@@ -1,0 +1,136 @@
+package dev.hawser.server.host.http;
+
+import dev.hawser.client.feed.LiveScan;
+import dev.hawser.kernel.values.Values;
+import java.util.concurrent.TimeUnit;
+import dev.hawser.kernel.bytes.Slice;
+import java.util.Objects;
+import dev.hawser.client.collections.ObjectVersions;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.jspecify.annotations.Nullable;
+import dev.hawser.client.raw.Notes;
+import dev.hawser.kernel.objects.ListOrder;
+import java.util.List;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.keys.Key;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.server.json.JsonEntry;
+import java.util.HexFormat;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Counter;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.CollectionKey;
+/** Sends a {@link LiveScan} as server-sent events. It takes a step only when the last has been written, so a slow reader costs one page. */
+final class WatchStream {
+    private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+    private static final HexFormat HEX = HexFormat.of();
+
+    private final Caller caller;
+    private final LiveScan scan;
+    private final CompletableFuture<Answer> refusal = new CompletableFuture<>();
+    private boolean hasBegun;
+    private long lastEventNanos;
+
+    /** Whether the reader has not been told a time that covers all that it has. */
+    private boolean owesTime = true;
+
+    WatchStream(Caller caller, LiveScan scan) {
+        this.caller = caller;
+        this.scan = scan;
+    }
+
+    /** Fails if the first step does. Otherwise the stream is the whole answer, and the future never completes. */
+    CompletableFuture<Answer> start() {
+        step();
+        return refusal;
+    }
+
+    private void step() {
+        var unused = scan.next(caller.claim(), caller.claim()::hold)
+                .thenApplyAsync(this::textOf, caller.claim())
+                .whenComplete((text, failure) -> {
+                    caller.claim().hold(0);
+                    if (failure == null) {
+                        send(text);
+                    } else if (hasBegun) {
+                        caller.endEvents(failure);
+                    } else {
+                        refusal.completeExceptionally(failure);
+                    }
+                });
+    }
+
+    private void send(String text) {
+        if (!hasBegun) {
+            hasBegun = true;
+            caller.beginEvents();
+        }
+        caller.send(text).addListener(written -> {
+            if (written.isSuccess()) {
+                step();
+            } else {
+                caller.channel().close();
+            }
+        });
+    }
+
+    private String textOf(List<LiveScan.Lot> lots) {
+        var text = new StringBuilder();
+        for (LiveScan.Lot lot : lots) {
+            String entries = lot.items().stream()
+                    .map(WatchStream::toJson)
+                    .filter(Objects::nonNull)
+                    .map(JsonNode::toString)
+                    .collect(Collectors.joining(","));
+            LiveScan.Whole whole = lot.whole();
+            boolean isDue = owesTime || System.nanoTime() - lastEventNanos > QUIET_NANOS;
+            if (whole != null && (isDue || !lot.items().isEmpty())) {
+                text.append("id: %s\ndata: {\"time\":%s,\"entries\":[%s]}\n\n".formatted(whole.position(), whole.time(), entries));
+                // Other commits may have the time of the last, and so the time that was told may lie just before it.
+                owesTime = !lot.items().isEmpty();
+                lastEventNanos = System.nanoTime();
+            } else if (!entries.isEmpty()) {
+                text.append("data: {\"entries\":[").append(entries).append("]}\n\n");
+                owesTime = true;
+            }
+        }
+        return text.toString();
+    }
+
+    /** Returns null for an object that Hawser keeps for itself. */
+    private static @Nullable ObjectNode toJson(LiveScan.Item item) {
+        Key key = item.key();
+        byte[] object = item.object();
+        ObjectNode line = Answer.object().put("share", item.share());
+        if (key == null) {
+            return line.put("kind", "share").putNull("version");
+        }
+        CollectionKey owner = CollectionKey.owning(key);
+        if (owner == null || Notes.areIn(owner.name()) || LeaseNote.KEYS.contains(key)) {
+            return null;
+        }
+        if (owner.kind() == CollectionKind.LIST && !owner.entries().contains(key)) {
+            Key first = new ListOrder(owner.prefix()).keyOf(Key.EMPTY);
+            if (!KeyRange.withPrefix(first).contains(key)) {
+                return null;
+            }
+            line.put("collection", owner.name())
+                    .put("kind", "listOrder")
+                    .put("key", Values.text(new Slice(key.bytes(), first.length(), key.length() - first.length())))
+                    .put("value", HEX.toHexDigits(Counter.valueOf(object)));
+        } else {
+            byte[] standIn = owner.kind() == CollectionKind.COUNTER ? Counter.holding(0) : Fields.NONE;
+            line = JsonEntry.toJson(item.share(), key, object == null ? standIn : object, Reads.VALUES);
+            if (owner.kind() == CollectionKind.QUEUE) {
+                line.put("key", owner.textOf(key));
+            }
+        }
+        if (object == null) {
+            line.remove("value");
+        }
+        return line.put("version", ObjectVersions.of(object));
+    }
+}
