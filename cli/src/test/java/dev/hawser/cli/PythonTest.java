@@ -1,10 +1,10 @@
 package dev.hawser.cli;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import dev.hawser.launch.ClusterPlan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hawser.Hawser;
+import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +23,8 @@ class PythonTest {
     @Test
     void itsTestsPass() throws Exception {
         try (var cluster = TestCluster.start(ClusterPlan.servers(3).groups(2))) {
-            var command = new ProcessBuilder("python3", "-B", PACKAGE + "/tests/test_client.py").redirectErrorStream(true);
+            var command =
+                    new ProcessBuilder("python3", "-B", PACKAGE + "/tests/test_client.py").redirectErrorStream(true);
             command.environment().put("GATEWAYS", cluster.addresses());
             command.environment().put("PYTHONPATH", PACKAGE.toString());
             Process python = command.start();
@@ -33,7 +34,10 @@ class PythonTest {
                 for (String line; (line = lines.readLine()) != null; ) {
                     output.append(line).append('\n');
                     if (line.startsWith("= ")) {
-                        obey(cluster, line.substring(2, line.lastIndexOf(' ')), line.substring(line.lastIndexOf(' ') + 1));
+                        obey(
+                                cluster,
+                                line.substring(2, line.lastIndexOf(' ')),
+                                line.substring(line.lastIndexOf(' ') + 1));
                         answers.append('\n').flush();
                     }
                 }
@@ -53,7 +57,8 @@ class PythonTest {
             }
             default -> {
                 try (Hawser hawser = cluster.connect()) {
-                    assertThat(hawser.delete(object, hawser.locate(object).id())).isTrue();
+                    assertThat(hawser.delete(object, hawser.locate(object).id()))
+                            .isTrue();
                 }
             }
         }
@@ -63,25 +68,54 @@ class PythonTest {
     void itInstallsFromAWheelAndFromAGitUrl(@TempDir Path folder) throws Exception {
         String python = "/usr/bin/python3";
         assumeTrue(
-                Files.exists(Path.of(python)) && new ProcessBuilder(python, "-c", "import setuptools, wheel, pip").start().waitFor() == 0,
+                Files.exists(Path.of(python))
+                        && new ProcessBuilder(python, "-c", "import setuptools, wheel, pip")
+                                        .start()
+                                        .waitFor()
+                                == 0,
                 "It needs python3-pip, python3-setuptools and python3-wheel");
         Files.createDirectories(folder.resolve("clone/client"));
         run(folder, "cp", "-r", PACKAGE.toString(), "clone/client");
         run(folder, "git", "init", "clone");
         run(folder, "git", "-C", "clone", "add", ".");
         run(folder, "git", "-C", "clone", "-c", "user.name=a", "-c", "user.email=a@example.com", "commit", "-m", "a");
-        run(folder, python, "-m", "pip", "wheel", "--no-index", "--no-build-isolation", "-w", "wheels", "./clone/client/python");
+        run(
+                folder,
+                python,
+                "-m",
+                "pip",
+                "wheel",
+                "--no-index",
+                "--no-build-isolation",
+                "-w",
+                "wheels",
+                "./clone/client/python");
 
         for (String source : List.of("hawser-client", "git+file://" + folder + "/clone#subdirectory=client/python")) {
             Path target = Files.createTempDirectory(folder, "site");
-            run(folder, python, "-m", "pip", "install", "--no-index", "--no-build-isolation", "-f", "wheels", "-t", target.toString(), source);
+            run(
+                    folder,
+                    python,
+                    "-m",
+                    "pip",
+                    "install",
+                    "--no-index",
+                    "--no-build-isolation",
+                    "-f",
+                    "wheels",
+                    "-t",
+                    target.toString(),
+                    source);
             run(target, python, "-c", "from hawser import Hawser");
             assertThat(target.resolve("hawser/py.typed")).exists();
         }
     }
 
     private static void run(Path folder, String... command) throws IOException, InterruptedException {
-        Process process = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true).start();
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .start();
         String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         assertThat(process.waitFor()).as(output).isZero();
     }

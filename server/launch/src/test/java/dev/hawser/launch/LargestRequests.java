@@ -259,7 +259,10 @@ final class LargestRequests {
                 new HttpRow("POST /v1/consumers", "{\"consumer\":\"ID\",\"pattern\":\"plans\"}"),
                 new HttpRow("POST /v1/remove-consumer", "{\"consumer\":\"%s\"}".formatted("c".repeat(100))),
                 new HttpRow("GET /v1/watch", "pattern=plans"),
-                new HttpRow("POST /v1/lease", "{\"share\":\"plans\",\"collection\":\"a\",\"key\":\"%s\",\"lease\":\"0123456789abcdef\"}".formatted("k".repeat(490))),
+                new HttpRow(
+                        "POST /v1/lease",
+                        "{\"share\":\"plans\",\"collection\":\"a\",\"key\":\"%s\",\"lease\":\"0123456789abcdef\"}"
+                                .formatted("k".repeat(490))),
                 new HttpRow("GET /v1/feed", "consumer=audit&pattern=plans"),
                 new HttpRow(
                         "POST /v1/acknowledge",

@@ -165,9 +165,7 @@ public record Feeds(Loop loop, Asker asker, Fetcher.Sender fetcher, IntPredicate
     }
 
     CompletableFuture<HistoryPage> page(String pattern, HistoryPosition after, int maxBytes) {
-        return asker.ask(
-                        number -> new ToGateway.ReadFeed(number, pattern, after, maxBytes),
-                        ToProcess.class)
+        return asker.ask(number -> new ToGateway.ReadFeed(number, pattern, after, maxBytes), ToProcess.class)
                 .thenCompose(this::requireRetained)
                 .thenApply(reply -> ((ToProcess.FeedPage) reply).page());
     }

@@ -1,27 +1,28 @@
 package dev.hawser.client.feed;
 
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.kernel.bytes.Slice;
-import java.util.Set;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.function.LongConsumer;
-import dev.hawser.kernel.history.ListedShare;
-import java.util.List;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.history.HistoryRecord;
-import dev.hawser.kernel.history.HistoryPosition;
-import dev.hawser.kernel.history.HistoryPage;
-import java.util.HashSet;
-import java.util.concurrent.Executor;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.bytes.ByteReader;
-import java.util.ArrayList;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.history.HistoryRecord;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.wire.ToGateway;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Gives all objects of some shares, and then their changes, to a reader that keeps its own copy. It holds one page at a time, and the cluster
  * keeps nothing for it. For one step at a time.
@@ -72,11 +73,13 @@ public final class LiveScan {
         return feeds.present(pattern, ToGateway.AskPresent.TIMES_ONLY).thenCompose(first -> {
             var positions = new Positions(first.history());
             if (after != null) {
-                return CompletableFuture.completedFuture(new LiveScan(feeds, pattern, positions, positions.parse(after), 0));
+                return CompletableFuture.completedFuture(
+                        new LiveScan(feeds, pattern, positions, positions.parse(after), 0));
             }
             // A share that this list lacks has no commit by the first time.
             return feeds.present(pattern, 0).thenApply(listed -> {
-                var live = new LiveScan(feeds, pattern, positions, HistoryPosition.after(first.latest()), Long.MAX_VALUE);
+                var live =
+                        new LiveScan(feeds, pattern, positions, HistoryPosition.after(first.latest()), Long.MAX_VALUE);
                 live.unscanned.addAll(listed.shares());
                 return live;
             });
@@ -135,7 +138,8 @@ public final class LiveScan {
         HistoryPosition last = received.endOfCommit();
         HistoryPosition finished = unfinished == null || unfinished.equals(last) ? null : unfinished;
         unfinished = finished == null ? unfinished : null;
-        Map<Integer, String> names = page.shares().stream().collect(Collectors.toMap(ListedShare::id, ListedShare::name));
+        Map<Integer, String> names =
+                page.shares().stream().collect(Collectors.toMap(ListedShare::id, ListedShare::name));
         List<Item> whole = new ArrayList<>();
         List<Item> rest = new ArrayList<>();
         for (HistoryRecord record : HistoryRecord.readAll(page.records())) {
@@ -146,9 +150,14 @@ public final class LiveScan {
             for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
                 if (!deleted.contains(next.share())) {
                     String share = Objects.requireNonNull(names.get(next.share()));
-                    (isLast ? rest : whole).add(next.deletesShare()
-                            ? new Item(share, null, null)
-                            : new Item(share, next.key(), next.change().applyTo(next.before())));
+                    (isLast ? rest : whole)
+                            .add(
+                                    next.deletesShare()
+                                            ? new Item(share, null, null)
+                                            : new Item(
+                                                    share,
+                                                    next.key(),
+                                                    next.change().applyTo(next.before())));
                 }
             }
         }

@@ -1,26 +1,25 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.client.collections.StoredCounter;
-import dev.hawser.SharedCounter;
-import dev.hawser.kernel.lookup.Selection;
-import dev.hawser.kernel.values.LeaseNote;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.SharedCounter;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.ObjectVersions;
+import dev.hawser.client.collections.StoredCounter;
 import dev.hawser.client.raw.KeyTypeCheck;
-import dev.hawser.client.raw.Raw;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
@@ -76,7 +75,9 @@ final class CommitRequest {
         List<Arguments> required = body.list("if", MAX_CONDITIONS);
         addAll("if", required, this::addCondition);
         List<Arguments> writes = body.list("writes", MAX_WRITES);
-        TypedJson.require(!writes.isEmpty() || !required.isEmpty(), "\"writes\" must have at least one write, unless \"if\" has a condition");
+        TypedJson.require(
+                !writes.isEmpty() || !required.isEmpty(),
+                "\"writes\" must have at least one write, unless \"if\" has a condition");
         addAll("writes", writes, this::addWrite);
     }
 
@@ -84,8 +85,9 @@ final class CommitRequest {
         // Writes can take more room than their text. They count as the largest body at most, which must fit beside
         // small requests.
         long bytes = written.stream()
-                .mapToLong(entry -> entry.object().length + BYTES_PER_WRITE)
-                .sum() + (long) BYTES_PER_WRITE * conditions.count();
+                        .mapToLong(entry -> entry.object().length + BYTES_PER_WRITE)
+                        .sum()
+                + (long) BYTES_PER_WRITE * conditions.count();
         claim.hold(Math.max(claim.heldBytes(), HttpApi.COPIES_OF_A_BODY * Math.min(bytes, HttpApi.MAX_BODY_BYTES)));
         return shares.findAll(hawser)
                 .thenComposeAsync(
@@ -107,7 +109,8 @@ final class CommitRequest {
         try {
             steps.forEach(step -> step.accept(run));
             conditions.check(run);
-            // A script whose condition is false must hear that what it read is stale, and not that it lacks a newer field.
+            // A script whose condition is false must hear that what it read is stale, and not that it lacks a newer
+            // field.
             if (!run.isDoomed()) {
                 removals.check(run::share, run.taken);
                 run.check();
@@ -149,17 +152,33 @@ final class CommitRequest {
 
     private void addWrite(Arguments write) {
         // Some generated clients send a null for each member that is not set.
-        write.members().properties().removeIf(member -> member.getValue().isNull() && !member.getKey().equals("value"));
+        write.members()
+                .properties()
+                .removeIf(
+                        member -> member.getValue().isNull() && !member.getKey().equals("value"));
         String operation = switch (write.text("kind", "map")) {
             case "counter" -> write.choice("op", "put", "add", "delete");
             case "queue" -> write.choice("op", "append", "take", "discard");
-            case "list" -> write.choice("op", "put", "overwrite", "update", "append", "insertBefore", "insertAfter", "moveBefore", "moveAfter", "delete", "discard");
+            case "list" ->
+                write.choice(
+                        "op",
+                        "put",
+                        "overwrite",
+                        "update",
+                        "append",
+                        "insertBefore",
+                        "insertAfter",
+                        "moveBefore",
+                        "moveAfter",
+                        "delete",
+                        "discard");
             case "set" -> write.choice("op", "put", "delete");
             default -> write.choice("op", "put", "overwrite", "update", "acquire", "delete", "discard");
         };
         write.members().remove("op");
         FieldNames knows = knowsOf(write.members().remove("knows"));
-        boolean hasNoValue = operation.matches("update|take|move.*|delete|discard") || write.text("kind", "map").equals("set");
+        boolean hasNoValue = operation.matches("update|take|move.*|delete|discard")
+                || write.text("kind", "map").equals("set");
         if (hasNoValue && write.members().path("value").isNull()) {
             write.members().remove("value");
         }
@@ -212,11 +231,14 @@ final class CommitRequest {
             effects.add(removals ->
                     removals.add(entry.share(), key, deletes ? null : objectOf(entry), drops ? null : knows));
         }
-        add(entry, share -> share.write(deletes
-                ? new Change.Delete(key)
-                : collection.kind() == CollectionKind.QUEUE
-                        ? new Write.Append(key, objectOf(entry))
-                        : new Change.Put(key, objectOf(entry))));
+        add(
+                entry,
+                share -> share.write(
+                        deletes
+                                ? new Change.Delete(key)
+                                : collection.kind() == CollectionKind.QUEUE
+                                        ? new Write.Append(key, objectOf(entry))
+                                        : new Change.Put(key, objectOf(entry))));
     }
 
     private void addUpdate(Arguments write, FieldNames knows) {
@@ -228,14 +250,17 @@ final class CommitRequest {
     }
 
     private void addToCounter(Arguments write, boolean adds) {
-        Arguments bounds = Arguments.of(Objects.requireNonNullElse(write.members().remove("bounds"), Answer.object())).only("min", "max");
+        Arguments bounds = Arguments.of(
+                        Objects.requireNonNullElse(write.members().remove("bounds"), Answer.object()))
+                .only("min", "max");
         long min = bounds.has("min") ? TypedJson.toLong(bounds.members().get("min")) : Long.MIN_VALUE;
         long max = bounds.has("max") ? TypedJson.toLong(bounds.members().get("max")) : Long.MAX_VALUE;
         TypedJson.require(min <= max, "a counter's \"min\" is above its \"max\"");
         JsonEntry entry = note(JsonEntry.of(write.members()));
         long value = Counter.valueOf(entry.object());
         steps.add(run -> {
-            SharedCounter counter = new StoredCounter(shares.get(entry.share()), write.text("collection")).bounded(min, max);
+            SharedCounter counter =
+                    new StoredCounter(shares.get(entry.share()), write.text("collection")).bounded(min, max);
             if (adds) {
                 counter.add(run.tx, value);
             } else {
@@ -248,12 +273,14 @@ final class CommitRequest {
     private void addTake(Arguments write, @Nullable FieldNames knows) {
         String version = write.only("share", "collection", "kind", "version").take("version");
         String name = write.text("share");
-        var first = new Selection(CollectionKey.of(write.text("collection"), CollectionKind.QUEUE).range(), 1, false);
+        var first = new Selection(
+                CollectionKey.of(write.text("collection"), CollectionKind.QUEUE).range(), 1, false);
         shares.add(name);
         steps.add(run -> {
             ShareWriter share = run.share(name);
             run.countRead(share);
-            Map.Entry<Key, byte[]> head = share.select(first).stream().findFirst().orElse(null);
+            Map.Entry<Key, byte[]> head =
+                    share.select(first).stream().findFirst().orElse(null);
             // What this commit has appended is not in the queue yet.
             if (head == null || !version.equals(ObjectVersions.of(share.base().get(head.getKey())))) {
                 run.failAsStale(share, first.range().from());

@@ -1,18 +1,19 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.client.raw.RunScope;
-import dev.hawser.server.json.TypedJson;
 import dev.hawser.Transaction;
-import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.client.raw.ReturnedFields;
-import dev.hawser.client.raw.Raw;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.client.raw.Fetching;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ReturnedFields;
+import dev.hawser.client.raw.RunScope;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
-import java.util.concurrent.atomic.AtomicBoolean;
+import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
 /** One run of a commit's steps. */
 final class CommitRun {
     /** Each takes a round trip and a further run, and its object is kept. */
@@ -43,7 +44,8 @@ final class CommitRun {
 
     /** Returns an object as the earlier writes have left it. */
     byte @Nullable [] read(ShareWriter share, Key key) {
-        if (share.writesTo(key).stream().anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete)) {
+        if (share.writesTo(key).stream()
+                .anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete)) {
             return share.peek(key);
         }
         countRead(share);

@@ -1,15 +1,16 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.client.raw.ShareWriter;
-import java.util.Objects;
 import dev.hawser.client.collections.ObjectVersions;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import dev.hawser.client.raw.KeyTypeCheck;
+import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.json.JsonEntry;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The versions that a commit requires. A small request can name gigabytes, so the objects are only looked at as they pass, and the library
  * keeps only the first that differs.

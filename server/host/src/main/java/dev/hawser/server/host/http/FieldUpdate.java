@@ -1,34 +1,35 @@
 package dev.hawser.server.host.http;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.bytes.MalformedException;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.compute.ComputeException;
+import dev.hawser.kernel.compute.FieldType;
+import dev.hawser.kernel.compute.Op;
+import dev.hawser.kernel.compute.Operands;
+import dev.hawser.kernel.compute.Program;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
-import java.util.TreeSet;
-import dev.hawser.kernel.values.Tag;
-import dev.hawser.kernel.bytes.Slice;
-import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.kernel.compute.Program;
-import java.util.function.Predicate;
-import dev.hawser.kernel.compute.Operands;
-import dev.hawser.kernel.compute.Op;
-import org.jspecify.annotations.Nullable;
-import java.util.NavigableSet;
-import dev.hawser.kernel.bytes.MalformedException;
-import java.util.List;
-import dev.hawser.kernel.keys.Key;
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.kernel.objects.Guard;
-import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.compute.FieldType;
-import dev.hawser.kernel.compute.ComputeException;
-import dev.hawser.kernel.values.CollectionKey;
-import dev.hawser.kernel.objects.Change;
-import dev.hawser.kernel.bytes.ByteWriter;
-import dev.hawser.kernel.bytes.ByteReader;
-import java.util.function.BiConsumer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** A write that sets or computes some fields of a record. HTTP declares no types, so a field that it computes with must be stored. */
 final class FieldUpdate {
     static final List<String> MEMBERS = List.of("set", "add", "max", "min", "onlyIf", "atLeast", "atMost", "returning");
@@ -46,8 +47,10 @@ final class FieldUpdate {
         patch = fieldsIn(write, "set");
         // The empty name is that of a plain value, which cannot be updated.
         ByteWriter fields = new ByteWriter().writeString("").writeBytes(Fields.NONE);
-        forEach(fieldsIn(write, "onlyIf"), (name, value) ->
-                fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
+        forEach(
+                fieldsIn(write, "onlyIf"),
+                (name, value) ->
+                        fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
         expected = fields.toArray();
         addTerms(write, "atLeast", Op.AT_MOST, true);
         addTerms(write, "atMost", Op.AT_MOST, false);
@@ -56,7 +59,8 @@ final class FieldUpdate {
         addTerms(write, "min", Op.MIN, false);
         JsonNode returning = write.members().path("returning");
         TypedJson.require(
-                !write.has("returning") || (returning.isArray() && returning.valueStream().allMatch(JsonNode::isTextual)),
+                !write.has("returning")
+                        || (returning.isArray() && returning.valueStream().allMatch(JsonNode::isTextual)),
                 "\"returning\" must be a list of names");
         returning.forEach(name -> terms.add(new Term(name.textValue(), Op.RETURN, null, false)));
         for (Term term : terms) {
@@ -64,7 +68,9 @@ final class FieldUpdate {
                     term.op == Op.AT_MOST || Fields.find(patch, term.field) == null,
                     "an update cannot both set a field and compute or return it");
             byte[] name = Values.utf8(term.field);
-            TypedJson.require(name.length > 0 && name.length <= Program.MAX_NAME_BYTES, "a computed field's name has 1 to 255 bytes");
+            TypedJson.require(
+                    name.length > 0 && name.length <= Program.MAX_NAME_BYTES,
+                    "a computed field's name has 1 to 255 bytes");
             names.add(name);
         }
         TypedJson.require(
@@ -73,7 +79,9 @@ final class FieldUpdate {
     }
 
     private static byte[] fieldsIn(Arguments write, String member) {
-        TypedJson.require(!write.has(member) || write.members().get(member).isObject(), '"' + member + "\" must give fields their values");
+        TypedJson.require(
+                !write.has(member) || write.members().get(member).isObject(),
+                '"' + member + "\" must give fields their values");
         byte[] fields = write.has(member) ? TypedJson.toObject(write.members().get(member)) : Fields.NONE;
         TypedJson.require(Fields.find(fields, "") == null, '"' + member + "\" must give fields their values");
         return fields;
@@ -108,7 +116,10 @@ final class FieldUpdate {
             if (program != null) {
                 share.addCondition(key, object -> guard.holdsFor(object) && !hasFalseGuard(program, object));
             }
-            share.write(program == null ? new Write.PatchIfPresent(key, set) : new Write.Compute(key, set, program.encode()));
+            share.write(
+                    program == null
+                            ? new Write.PatchIfPresent(key, set)
+                            : new Write.Compute(key, set, program.encode()));
         } else {
             byte[] object = run.read(share, key);
             if (!guard.holdsFor(object) || (program != null && hasFalseGuard(program, object))) {
@@ -120,7 +131,13 @@ final class FieldUpdate {
             } catch (ComputeException failure) {
                 run.checkLast(() -> {
                     throw new IllegalArgumentException(
-                            "%s:%s cannot be updated, as %s.".formatted(share.base().name(), CollectionKey.describe(key), failure.getMessage().replace("the any field", "the field").replace(", and has a default", "")),
+                            "%s:%s cannot be updated, as %s."
+                                    .formatted(
+                                            share.base().name(),
+                                            CollectionKey.describe(key),
+                                            failure.getMessage()
+                                                    .replace("the any field", "the field")
+                                                    .replace(", and has a default", "")),
                             failure);
                 });
             }
@@ -137,10 +154,14 @@ final class FieldUpdate {
         }
         var lost = new AtomicReference<List<List<String>>>(List.of());
         Predicate<byte @Nullable []> losesNone = object -> {
-            lost.set(object == null ? List.of() : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN));
+            lost.set(
+                    object == null
+                            ? List.of()
+                            : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN));
             return lost.get().isEmpty() || !run.takesRefutation();
         };
-        boolean isOwn = share.writesTo(key).stream().anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete);
+        boolean isOwn = share.writesTo(key).stream()
+                .anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete);
         byte[] own = isOwn ? share.peek(key) : null;
         run.checkLast(() -> {
             if (!(isOwn ? losesNone.test(own) : share.passes(key, losesNone))) {
@@ -199,7 +220,9 @@ final class FieldUpdate {
         }
         return new Program(
                 ordinal,
-                names.stream().map(name -> new Program.Field(name, FieldType.ANY, Program.WhenAbsent.UNKNOWN)).toList(),
+                names.stream()
+                        .map(name -> new Program.Field(name, FieldType.ANY, Program.WhenAbsent.UNKNOWN))
+                        .toList(),
                 code);
     }
 

@@ -1,23 +1,24 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.server.json.TypedJson;
-import dev.hawser.kernel.wire.ToGateway;
-import dev.hawser.client.raw.ShareWriter;
-import dev.hawser.kernel.lookup.Selection;
-import dev.hawser.client.copy.Pages;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.hawser.kernel.values.LeaseNote;
-import dev.hawser.kernel.keys.Key;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hawser.server.json.JsonEntry;
-import java.util.HexFormat;
 import dev.hawser.client.HawserClient;
-import dev.hawser.kernel.objects.Guard;
-import java.util.concurrent.CompletableFuture;
-import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.lookup.Selection;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.server.json.JsonEntry;
+import dev.hawser.server.json.TypedJson;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** A lease whose holder speaks HTTP. The holder draws its token and sends its words, so no gateway keeps anything of it. */
 record HeldLease(String share, Key entry, long token) {
     /** Takes the member {@code lease}, and the entry that it is on. */
@@ -25,7 +26,9 @@ record HeldLease(String share, Key entry, long token) {
         CollectionKind kind = Objects.requireNonNull(place.collection()).kind();
         Key entry = Objects.requireNonNull(place.key());
         TypedJson.require(kind == CollectionKind.mapOf(kind.keyType()), "a lease is on an entry of a map");
-        TypedJson.require(entry.length() <= LeaseNote.MAX_ENTRY_BYTES, "a lease's key takes at most 500 bytes with its map's name");
+        TypedJson.require(
+                entry.length() <= LeaseNote.MAX_ENTRY_BYTES,
+                "a lease's key takes at most 500 bytes with its map's name");
         String digits = token == null ? "" : token.asText();
         TypedJson.require(
                 token != null && token.isTextual() && digits.matches("[0-9a-f]{16}"),
@@ -35,7 +38,9 @@ record HeldLease(String share, Key entry, long token) {
 
     /** Answers {@code POST /v1/lease}. The word goes ahead of the look at the note, on the same session. */
     static CompletableFuture<Answer> keep(HawserClient hawser, Arguments body) {
-        JsonNode ends = body.only("share", "collection", "key", "lease", "end").members().path("end");
+        JsonNode ends = body.only("share", "collection", "key", "lease", "end")
+                .members()
+                .path("end");
         TypedJson.require(ends.isMissingNode() || ends.isBoolean(), "\"end\" must be true or false");
         JsonNode token = body.members().get("lease");
         HeldLease lease = of(token, JsonEntry.ofPlace(body.members().without(List.of("lease", "end"))));
@@ -44,7 +49,11 @@ record HeldLease(String share, Key entry, long token) {
                 .fetcher()
                 .fetch(lease.share, ToGateway.Fetch.ANY_GENERATION, 0, true, Selection.of(lease.noteKey()))
                 .thenApply(fetched -> Answer.ok(Answer.object()
-                        .put("held", lease.isIn(Pages.EMPTY.with(fetched.extract().objects()).get(lease.noteKey())))));
+                        .put(
+                                "held",
+                                lease.isIn(Pages.EMPTY
+                                        .with(fetched.extract().objects())
+                                        .get(lease.noteKey())))));
     }
 
     /** Dooms the run unless the lease is held. */

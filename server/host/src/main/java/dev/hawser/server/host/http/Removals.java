@@ -212,7 +212,8 @@ final class Removals {
     }
 
     /** Takes the paths of the fields that would be lost, and the operation that would drop them on purpose. */
-    static UnknownFieldException refusal(String share, Key key, List<List<String>> lost, FieldNames knows, String dropper) {
+    static UnknownFieldException refusal(
+            String share, Key key, List<List<String>> lost, FieldNames knows, String dropper) {
         var needed = new FieldNames().addAll(knows.toJson());
         for (List<String> path : lost) {
             FieldNames names = needed;
@@ -225,7 +226,10 @@ final class Removals {
                                 + " add \"knows\": %.4000s to the write. To drop whatever is there, use \"op\": \"%s\".")
                         .formatted(
                                 String.join(".", lost.get(0)),
-share, CollectionKey.describe(key), needed.toJson(), dropper),
+                                share,
+                                CollectionKey.describe(key),
+                                needed.toJson(),
+                                dropper),
                 needed.toJson());
     }
 }

@@ -1,6 +1,5 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.client.feed.LiveScan;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.hawser.Feed;
@@ -9,6 +8,7 @@ import dev.hawser.Share;
 import dev.hawser.TransactionId;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.FeedReader;
+import dev.hawser.client.feed.LiveScan;
 import dev.hawser.server.json.TypedJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,28 +1,29 @@
 package dev.hawser.server.host.http;
 
-import dev.hawser.client.feed.LiveScan;
-import dev.hawser.kernel.values.Values;
-import java.util.concurrent.TimeUnit;
-import dev.hawser.kernel.bytes.Slice;
-import java.util.Objects;
-import dev.hawser.client.collections.ObjectVersions;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.jspecify.annotations.Nullable;
-import dev.hawser.client.raw.Notes;
-import dev.hawser.kernel.objects.ListOrder;
-import java.util.List;
-import dev.hawser.kernel.values.LeaseNote;
-import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Key;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.client.collections.ObjectVersions;
+import dev.hawser.client.feed.LiveScan;
+import dev.hawser.client.raw.Notes;
+import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.ListOrder;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.JsonEntry;
 import java.util.HexFormat;
-import dev.hawser.kernel.objects.Fields;
-import dev.hawser.kernel.objects.Counter;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import dev.hawser.kernel.values.CollectionKind;
-import dev.hawser.kernel.values.CollectionKey;
+import org.jspecify.annotations.Nullable;
+
 /** Sends a {@link LiveScan} as server-sent events. It takes a step only when the last has been written, so a slow reader costs one page. */
 final class WatchStream {
     private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -88,7 +89,8 @@ final class WatchStream {
             LiveScan.Whole whole = lot.whole();
             boolean isDue = owesTime || System.nanoTime() - lastEventNanos > QUIET_NANOS;
             if (whole != null && (isDue || !lot.items().isEmpty())) {
-                text.append("id: %s\ndata: {\"time\":%s,\"entries\":[%s]}\n\n".formatted(whole.position(), whole.time(), entries));
+                text.append("id: %s\ndata: {\"time\":%s,\"entries\":[%s]}\n\n"
+                        .formatted(whole.position(), whole.time(), entries));
                 // Other commits may have the time of the last, and so the time that was told may lie just before it.
                 owesTime = !lot.items().isEmpty();
                 lastEventNanos = System.nanoTime();
