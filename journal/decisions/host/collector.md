@@ -66,3 +66,14 @@ In another run, three stores had ZGC with huge pages, and their leaders' threads
 
 **Servers now use Shenandoah with one generation.** In the first run with it, and 12 groups, a store collected about every
 half minute, and `status` had a visible p99 of 116 ms, where the run before had 210. Other things changed between those two as well.
+
+## Drivers on machines of their own
+
+The parts of a run across machines had kept a growing ZGC heap. On 46 machines we gave every second driver the fixed Shenandoah heap, and in the next run the others.
+
+| Ten drivers each | A growing ZGC heap | A fixed Shenandoah heap in huge pages |
+|---|---|---|
+| Cores of a driver, in each run | 1.34; 1.31 | 1.30; 1.26 |
+| The median driver's visible p99, ms | 246; 145 | 66; 115 |
+
+We first compared only the cores, and saw no gain. But each stall of a driver, of 0.3 to 1 s, came with a young collection, in which all its threads met page faults. So every part now gets the fixed heap. That is a change of the benchmark's set-up, and not of Hawser: an application that needs a short tail must fix its own heap likewise.

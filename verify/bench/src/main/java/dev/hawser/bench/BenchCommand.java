@@ -168,7 +168,8 @@ public final class BenchCommand implements Callable<Integer> {
         if (crowd.machines > 0) {
             return chair(plan, log, out);
         }
-        var settings = new PartSettings(remote.index(), seed, chosenJvms(), jvmOptions);
+        var settings =
+                new PartSettings(remote.index(), seed, chosenJvms(), new WarmHeaps(plan, 0).forDrivers(jvmOptions));
         var part = new Part(plan, settings, remote.access().withShortcuts(!noShortcuts), List.of(), log);
         part.withStagesFrom(remote.monitors());
         if (remote.floorPort != null) {

@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * JVM options for a measured run on one machine: heaps of a fixed size, in huge pages that are touched beforehand. With
- * heaps that grow, the page faults of so many JVMs starve the run. See {@code journal/decisions/host/collector.md}.
+ * JVM options for this machine's part of a measured run: heaps of a fixed size, in huge pages that are touched beforehand. With
+ * heaps that grow, page faults stall a JVM for up to a second at a time. See {@code journal/decisions/host/collector.md}.
  */
 final class WarmHeaps {
     private static final int LEAST_CONTAINERS = 100_000;
@@ -43,7 +43,7 @@ final class WarmHeaps {
         long copies = IntStream.range(0, workload.processes())
                 .mapToLong(process -> workload.sharesOf(process).size())
                 .sum();
-        long neededMib = servers * serverMib + copies * workload.heapMibPerShare();
+        long neededMib = servers * serverMib + copies * workload.heapMibPerShare() / plan.parts();
         boolean measuresSpeed =
                 workload.containers() >= LEAST_CONTAINERS || plan.warmupSeconds() >= LEAST_WARMUP_SECONDS;
         suitable = measuresSpeed && neededMib <= machineMib() * 3 / 4;
