@@ -36,6 +36,8 @@ The Java client, and the rules that TypeScript shares.
 |---|---|---|
 | [lending-the-loop](decisions/client/lending-the-loop.md) | How can a call change threads less often, if its code may block? Where does a driver's time go? | current |
 | [a-burst-only-waits](decisions/client/a-burst-only-waits.md) | Can one rule let every burst through and keep an overload's queue short of its deadline? Is the window a limit? | current |
+| [small-calls](decisions/client/small-calls.md) | Which small calls did work for the whole, and what do they do now? | current |
+| [tables](decisions/client/tables.md) | How does a sorted table with totals agree with any snapshot, at a logarithm for each change? | current |
 | [refusing-by-the-queue](decisions/client/refusing-by-the-queue.md) | Why did a failover fail calls that had time left, and where does an overload lose its capacity? | partly replaced |
 | [cost-of-a-call](decisions/client/cost-of-a-call.md) | What does a call cost the client's loop and the lane, and what could it? | current |
 | [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | partly replaced |
@@ -197,6 +199,7 @@ The network, HTTP, security, placement, recovery and the JVM.
 | [transport](decisions/host/transport.md) | Which thread serves a socket, and what does TLS cost? | current |
 | [one-log-transport](decisions/host/one-log-transport.md) | What do a message, a batch and a thread hop cost? | current |
 | [http](decisions/host/http.md) | How is HTTP served without a third client? | current |
+| [http-for-live-copies](decisions/host/http-for-live-copies.md) | How does HTTP get live copies, queues, leases and large plans, in bounded memory? | current |
 | [http-resends](decisions/host/http-resends.md) | How does HTTP give true answers to resends, listings and moves? | current |
 | [browsers-and-tls](decisions/host/browsers-and-tls.md) | Why could Chromium not connect to a secured cluster? | current |
 | [revoking](decisions/host/revoking.md) | How are tokens and keys withdrawn? | current |

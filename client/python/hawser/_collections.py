@@ -1,6 +1,5 @@
 """A collection holds no data, and is cheap to make. Each value that is read is a copy of the caller's own."""
-import heapq
-from typing import Any, Iterable, Sequence
+from typing import Any, Sequence
 
 from ._errors import KeyOccupied
 from ._snapshot import UNKNOWN, Snapshot, Transaction, address
@@ -157,8 +156,7 @@ class Queue(_Collection):
 
     def _remove(self, tx: Transaction, op: str) -> Any:
         taken = tx._taken.get(self._place, 0)
-        stored: Iterable[tuple[Any, tuple[Any, str]]] = tx._snapshot._scan(self._place)
-        for _, (json, version) in heapq.nsmallest(taken + 1, stored)[taken:]:
+        for json, version in tx._snapshot._first(self._place, taken + 1)[taken:]:
             self._write(tx, op, "", UNKNOWN, version=version)
             tx._taken[self._place] = taken + 1
             return decode(json)

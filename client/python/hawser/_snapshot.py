@@ -1,5 +1,7 @@
+import heapq
 import re
 import time
+from itertools import islice
 from typing import Any, Iterable, Iterator
 
 from ._errors import HawserError
@@ -42,6 +44,7 @@ class Snapshot:
         later._arrived = time.monotonic()
         collections = later._collections = dict(self._collections)
         copied: set[Place | tuple[Place, int]] = set()
+        queued: set[tuple[Place, int]] = set()
         for entry in entries:
             if entry["kind"] == "share":
                 for gone in [place for place in collections if place[0] == entry["share"]]:
@@ -56,12 +59,17 @@ class Snapshot:
                 copied.update((place, (place, number)))
                 if entry["version"] is not None:
                     buckets[number][key] = (entry.get("value", True), entry["version"])
+                    if place[2] == "queue":
+                        queued.add((place, number))
                     continue
                 buckets[number].pop(key, None)
                 if not buckets[number]:
                     del buckets[number]
                 if not buckets:
                     del collections[place]
+        for place, number in queued:
+            if number in collections.get(place, ()):
+                collections[place][number] = dict(sorted(collections[place][number].items()))
         return later
 
     def _buckets(self, place: Place) -> dict[int, dict[Key, Stored]]:
@@ -81,6 +89,11 @@ class Snapshot:
 
     def _read(self, place: Place, key: Key) -> Any:
         return (self._find(place, key) or (None, None))[0]
+
+    def _first(self, place: Place, count: int) -> list[Stored]:
+        """Each bucket of a queue is kept in order."""
+        heads = (item for bucket in self._buckets(place).values() for item in islice(bucket.items(), count))
+        return [stored for _, stored in heapq.nsmallest(count, heads)]
 
     def _scan(self, place: Place) -> Iterator[tuple[Key, Stored]]:
         return (item for bucket in self._buckets(place).values() for item in bucket.items())

@@ -136,6 +136,13 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(sorted(taken), list(range(40)))
         self.assertEqual(done.values(self.hawser.wait_for(lambda now: not jobs.values(now))), list(range(40)))
 
+    def test_a_long_queue_is_taken_in_order(self) -> None:
+        jobs = Queue(self.yard, "jobs")
+        self.each(5000, jobs.append)
+        for first in (0, 50):
+            taken = self.hawser.transact(lambda tx: [jobs.poll(tx) for _ in range(50)])
+            self.assertEqual(taken, list(range(first, first + 50)))
+
     def test_a_copy_is_whole_though_moves_go_on_while_it_is_scanned(self) -> None:
         maps, dice, stop = [self.slots, Map(self.berth, "slots")], random.Random(2), threading.Event()
         self.each(1500, lambda tx, i: maps[i % 2].put(tx, i, f"{i:1000}"))

@@ -1,4 +1,4 @@
-"""Uses a secured cluster over HTTP, with the standard library alone. HttpTest starts the cluster."""
+"""Uses a secured cluster over HTTP, mostly with the standard library alone. HttpTest starts the cluster."""
 import http.client
 import json
 import os
@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from typing import Any, Iterator
 from urllib.parse import urlencode
+
+from hawser import Hawser, Map, Refused
 
 TLS = ssl.create_default_context(cafile=os.environ["AUTHORITY"])
 GATEWAYS = os.environ["GATEWAYS"].split(",")
@@ -318,6 +320,17 @@ class OverHttp(unittest.TestCase):
         for header in ("Cookie", "Authorization"):
             self.hawser.headers = {header: "Bearer " + READER[:-8]}
             self.assertEqual(self.hawser.get("entries", **self.at())["status"], 401)
+
+    def test_the_package(self) -> None:
+        slots, addresses = Map(self.share, "slots"), ",".join(GATEWAYS)
+        with Hawser(addresses, self.share, token=lambda: READER, tls=TLS, deadline=60) as reader:
+            with Hawser(addresses, self.share, token=WRITER, tls=TLS, deadline=60) as writer:
+                writer.transact(lambda tx: slots.put(tx, "A", 1))
+            self.assertEqual(slots.items(reader.wait_for(slots.items, 60)), {"A": 1})
+            self.assertEqual(reader.transact(lambda tx: slots.get(tx, "A")), 1)
+            self.assertRaises(Refused, reader.transact, lambda tx: slots.put(tx, "A", 2))
+        for token in ("NARROW", "EXPIRED", "REVOKED"):
+            self.assertRaises(Refused, Hawser, addresses, self.share, token=os.environ[token], tls=TLS, deadline=60)
 
     def test_a_refused_token_is_told_why(self) -> None:
         with closing(Gateway()) as other:

@@ -48,6 +48,7 @@ class HttpTest {
                             security.adminTokenFile())
                     .succeeded();
             var command = new ProcessBuilder("python3", "src/test/python/over_http.py").redirectErrorStream(true);
+            command.environment().put("PYTHONPATH", "../client/python");
             command.environment().put("GATEWAYS", cluster.addresses());
             command.environment().put("AUTHORITY", security.authority().toString());
             command.environment().put("WRITER", security.token("ann", Duration.ofHours(1), "write:*"));

@@ -255,6 +255,24 @@ final class LargestRequests {
                 new HttpRow(
                         "POST /v1/commit",
                         "{\"id\":\"ID\",\"writes\":[" + String.join(",", many(3, write::formatted)) + "]}"),
+                new HttpRow(
+                        "POST /v1/commit",
+                        "{\"id\":\"ID\",\"if\":[%s],\"writes\":[%s]}"
+                                .formatted(
+                                        String.join(
+                                                ",",
+                                                many(
+                                                        10_000,
+                                                        i ->
+                                                                "{\"share\":\"plans\",\"collection\":\"c\",\"key\":%d,\"absent\":true}"
+                                                                        .formatted(i))),
+                                        String.join(
+                                                ",",
+                                                many(
+                                                        10_000,
+                                                        i ->
+                                                                "{\"share\":\"posts\",\"collection\":\"d\",\"kind\":\"set\",\"op\":\"delete\",\"key\":%d}"
+                                                                        .formatted(i))))),
                 new HttpRow("POST /v1/resolve", "{\"id\":\"ID\"}"),
                 new HttpRow("POST /v1/consumers", "{\"consumer\":\"ID\",\"pattern\":\"plans\"}"),
                 new HttpRow("POST /v1/remove-consumer", "{\"consumer\":\"%s\"}".formatted("c".repeat(100))),
