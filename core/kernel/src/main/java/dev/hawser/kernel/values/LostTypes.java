@@ -28,6 +28,7 @@ public final class LostTypes {
     public static boolean mayBeIn(List<byte[]> writes, byte[] object, byte[] seen) {
         try {
             return mayHaveTypedValue(object)
+                    && writes.stream().anyMatch(LostTypes::mayHaveLostType)
                     && mayBeIn(asRecords(writes), asRecords(List.of(object)), asRecords(List.of(seen)), 0);
         } catch (MalformedException unreadable) {
             return false;
@@ -44,6 +45,18 @@ public final class LostTypes {
             in.skipBytes();
             int value = in.skipBytes();
             if (value < in.position() && object[value] > Tag.STRING.ordinal()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Most updates write only whole numbers. */
+    private static boolean mayHaveLostType(byte[] fields) {
+        for (ByteReader in = new ByteReader(fields); in.hasMore(); ) {
+            in.skipBytes();
+            int value = in.skipBytes();
+            if (value < in.position() && fields[value] != Tag.INTEGER.ordinal()) {
                 return true;
             }
         }

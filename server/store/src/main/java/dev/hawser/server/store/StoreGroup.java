@@ -361,6 +361,9 @@ public final class StoreGroup {
     }
 
     private final class Machine implements StateMachine {
+        private long roomForLongerLog;
+        private long countRoomAtMicros = Long.MIN_VALUE;
+
         @Override
         public void apply(long index, byte[] command) {
             if (state.isFinal()) {
@@ -403,7 +406,12 @@ public final class StoreGroup {
 
         @Override
         public long roomForLongerLog() {
-            return context.heap().roomForLongerLog(context.group());
+            // The replica asks after every step, and the answer looks at all replicas.
+            if (context.nowMicros() >= countRoomAtMicros) {
+                countRoomAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
+                roomForLongerLog = context.heap().roomForLongerLog(context.group());
+            }
+            return roomForLongerLog;
         }
 
         @Override

@@ -78,6 +78,9 @@ public final class Ledger {
      * a word that no later entry undoes.
      */
     public @Nullable Vote voteOn(AttemptId attempt) {
+        if (isUnused(attempt.id().owner(), attempt.id().origin(), attempt.id().birth())) {
+            return null;
+        }
         List<Verdict> verdicts = verdictsOn(attempt.id());
         for (Verdict verdict : verdicts) {
             if (verdict.kind() == Verdict.Kind.COMMITTED
