@@ -66,9 +66,9 @@ public final class Trace {
         pass(id, null, null);
     }
 
-    /** Tells whether the transaction with such an id is in the sample. */
+    /** Tells whether an attempt of a bundle is in the sample. Those are so many that an eighth of the usual sample is enough. */
     public static boolean follows(long origin, long birth) {
-        return hashOf(origin, birth) % ONE_IN == 0;
+        return hashOf(origin, birth) % (ONE_IN * ONE_IN) == 0;
     }
 
     /** Takes a stage that the caller has timed, of a transaction in the sample that had no turn. */

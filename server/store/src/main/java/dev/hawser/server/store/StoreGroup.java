@@ -408,7 +408,8 @@ public final class StoreGroup {
         public long roomForLongerLog() {
             // The replica asks after every step, and the answer looks at all replicas.
             if (context.nowMicros() >= countRoomAtMicros) {
-                countRoomAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
+                countRoomAtMicros =
+                        context.nowMicros() + context.paths().silence().tickMicros();
                 roomForLongerLog = context.heap().roomForLongerLog(context.group());
             }
             return roomForLongerLog;

@@ -17,9 +17,15 @@ final class CommitApplier {
     /** So many wait for their origins' memory together. */
     private static final int AT_ONCE = 32;
 
+    private static final int USUAL_COMMIT_BYTES = 256;
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final GroupState state;
     private final CommitCursor[] commits = new CommitCursor[AT_ONCE];
     private final ByteReader part = new ByteReader(Fields.NONE);
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
+    private int prefetchedSum;
 
     CommitApplier(GroupState state) {
         this.state = state;
@@ -31,6 +37,7 @@ final class CommitApplier {
         int start = in.position();
         int total = 0;
         while (CommitCursor.isNextIn(in)) {
+            prefetchBytes(in);
             int count = 0;
             while (count < AT_ONCE && commits[count].tryRead(in)) {
                 count++;
@@ -48,6 +55,17 @@ final class CommitApplier {
             part.startOn(Fields.NONE, 0, 0);
         }
         return total;
+    }
+
+    /** The batch has left the cache during its round. In so short a loop, the waits for its bytes overlap. */
+    private void prefetchBytes(ByteReader in) {
+        byte[] batch = in.array();
+        int end = in.position() + Math.min(in.remaining(), AT_ONCE * USUAL_COMMIT_BYTES);
+        int sum = 0;
+        for (int position = in.position(); position < end; position += CACHE_LINE_BYTES) {
+            sum += batch[position];
+        }
+        prefetchedSum += sum;
     }
 
     private void apply(CommitCursor commit, byte[] batch, ByteWriter feed) {

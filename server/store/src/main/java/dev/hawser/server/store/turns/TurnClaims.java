@@ -29,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Turns are only advice, so the keys of a share that hash alike are taken for one. Ranges are few, and are kept in {@link ClaimTable}s.
  */
 final class TurnClaims {
+    private static final int SLOTS = 2_048;
+
     /** A ticket with a claim that clashes, and a key on which it does. */
     record Rival(Ticket ticket, int share, Key key) {}
 
@@ -89,6 +91,10 @@ final class TurnClaims {
     }
 
     private final IntMap<OfShare> shares = new IntMap<>();
+
+    /** Nearly every key of every attempt is looked up in vain, and ends here. */
+    private final int[] spotsBySlot = new int[SLOTS];
+
     private final ClaimTable<Seniority> allRanges = newTable();
     private final ClaimTable<Seniority> leadingRanges = newTable();
 
@@ -158,10 +164,9 @@ final class TurnClaims {
         }
         var own = new Footprint(plain.itemsThrough(plain.size() - 1), () -> Claim.of(attempt));
         for (int part = 0; part < plain.size(); part++) {
-            OfShare share = shares.get(plain.share(part));
-            for (int item = plain.firstRead(part); share != null && item < plain.itemsThrough(part); item++) {
+            for (int item = plain.firstRead(part); item < plain.itemsThrough(part); item++) {
                 own.add(
-                        share.spots.get(plain.hash(item)),
+                        spotAt(plain.share(part), plain.hash(item)),
                         item < plain.firstWrite(part) ? Claim.Mode.READ : Claim.Mode.WRITE);
             }
         }
@@ -172,8 +177,7 @@ final class TurnClaims {
         var own = new Footprint(claims.size(), () -> claims);
         for (Claim claim : claims) {
             if (claim.span() instanceof Key key) {
-                OfShare share = shares.get(claim.share());
-                Spot spot = share == null ? null : share.spots.get(key.hashCode());
+                Spot spot = spotAt(claim.share(), key.hashCode());
                 own.add(spot == null && makesSpots ? makeSpot(claim.share(), key) : spot, claim.mode());
             } else {
                 own.addRange(claim);
@@ -182,9 +186,19 @@ final class TurnClaims {
         return own;
     }
 
+    private @Nullable Spot spotAt(int id, int hash) {
+        OfShare share = spotsBySlot[slotOf(id, hash)] == 0 ? null : shares.get(id);
+        return share == null ? null : share.spots.get(hash);
+    }
+
+    private static int slotOf(int share, int hash) {
+        return (hash + share) & (SLOTS - 1);
+    }
+
     private Spot makeSpot(int id, Key key) {
         OfShare share = shares.computeIfAbsent(id, unused -> new OfShare());
         var spot = new Spot(id, key);
+        spotsBySlot[slotOf(id, key.hashCode())]++;
         share.spots.put(key.hashCode(), spot);
         if (share.ordered != null) {
             share.ordered.put(key, spot);
@@ -194,6 +208,7 @@ final class TurnClaims {
 
     private void forget(Spot spot) {
         OfShare share = Objects.requireNonNull(shares.get(spot.share));
+        spotsBySlot[slotOf(spot.share, spot.key.hashCode())]--;
         share.spots.remove(spot.key.hashCode());
         if (share.spots.isEmpty()) {
             shares.remove(spot.share);
@@ -221,9 +236,9 @@ final class TurnClaims {
         for (int part = attempts.firstPart(attempt);
                 !shares.isEmpty() && part < attempts.partsThrough(attempt);
                 part++) {
-            OfShare share = shares.get(attempts.share(part));
-            for (int item = attempts.firstRead(part); share != null && item < attempts.itemsThrough(part); item++) {
-                if (share.spots.get(attempts.hash(item)) != null) {
+            int share = attempts.share(part);
+            for (int item = attempts.firstRead(part); item < attempts.itemsThrough(part); item++) {
+                if (spotAt(share, attempts.hash(item)) != null) {
                     return true;
                 }
             }
