@@ -23,7 +23,7 @@ On 46 machines a driver's loops ran for 0.71 cores and awaited a core for 0.82, 
 | A worker that spins | [Tried before](cheap-deliveries.md#what-failed), without gain |
 | **Lend the loop's thread, and have a stand-in take the loop over if it stays away** | Chosen. Go's runtime does the like for a thread in a system call |
 
-Netty asks `inEventLoop` who owns a loop, and its handlers may change threads, so `LendingEventLoop` only has to answer that with the present driver. A task that blocks holds the loop up for 4 ms, once, and its successors go to the pool for up to 5 s. The stand-in wakes 250 times a second while tasks are lent, and never otherwise.
+Netty asks `inEventLoop` who owns a loop, and its handlers may change threads, so `LendingEventLoop` only has to answer that with the present driver. A task that blocks holds the loop up for 4 ms, once, or not at all if it blocks in the library, and its successors go to the pool for up to 5 s. The stand-in wakes 250 times a second while tasks are lent, and never otherwise.
 A loop lends at most a third of its time, and none if over 16 tasks wait. So a client that runs flat out uses its workers as before. Beside Netty 4.1 nothing is lent.
 
 ## Measured

@@ -30,13 +30,13 @@ public final class Connector {
 
     /** Starts a client, and blocks until a gateway has accepted it. */
     public static Hawser connect(ClientSettings settings, List<OutcomeListener> outcomeListeners) {
-        if (NettyLoop.current() != null) {
+        if (!NettyLoop.prepareToBlock()) {
             throw new IllegalStateException(
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
         SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
         HawserClient client = start(
-                settings, outcomeListeners, loop -> new NettyDialer(loop, tls), () -> NettyLoop.current() == null);
+                settings, outcomeListeners, loop -> new NettyDialer(loop, tls), NettyLoop::prepareToBlock);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;
@@ -84,7 +84,7 @@ public final class Connector {
 
     private static void awaitThreads(CompletableFuture<?> closed, CompletableFuture<Void> released) {
         try {
-            if (NettyLoop.current() == null) {
+            if (NettyLoop.prepareToBlock()) {
                 closed.get(1, TimeUnit.SECONDS);
                 released.get(Farewell.LIMIT.toSeconds() + 1, TimeUnit.SECONDS);
                 ClientLoops.awaitEndIfUnused();

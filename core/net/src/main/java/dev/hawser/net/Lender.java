@@ -4,4 +4,7 @@ package dev.hawser.net;
 interface Lender {
     /** Tells whether the task will be run. If not, the caller must give it to a worker. Any thread may call it. */
     boolean tryTake(Runnable task);
+
+    /** Hears, on its lent thread, that the task is about to block. */
+    void onBlocking();
 }

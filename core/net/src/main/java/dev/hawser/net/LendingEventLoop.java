@@ -100,6 +100,13 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     }
 
     @Override
+    public void onBlocking() {
+        if (driver.compareAndSet(null, standIn)) {
+            LockSupport.unpark(standIn);
+        }
+    }
+
+    @Override
     @SuppressWarnings("ReferenceEquality")
     public boolean inEventLoop(Thread thread) {
         return thread == driver.get();
@@ -241,7 +248,9 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             Thread.interrupted();
             boolean isLent = driver.get() == null;
             long leftNanos = lentAtNanos + PATIENCE_NANOS - System.nanoTime();
-            if (leftNanos > 0) {
+            if (inEventLoop()) {
+                drive();
+            } else if (leftNanos > 0) {
                 LockSupport.parkNanos(this, isLent ? leftNanos : PATIENCE_NANOS);
             } else if (isLent && !isWantedBack && driver.compareAndSet(null, Thread.currentThread())) {
                 drive();

@@ -90,6 +90,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
                 : null;
     }
 
+    /** Tells whether the caller may block, which it is about to do. On a loop it may not. A loop that has lent its thread goes on without. */
+    public static boolean prepareToBlock() {
+        if (current() != null) {
+            return false;
+        }
+        if (Thread.currentThread() instanceof LoopThread thread && thread.loop.eventLoop instanceof Lender lender) {
+            lender.onBlocking();
+        }
+        return true;
+    }
+
     /** Returns the event loop with which this loop's channels are registered. */
     public EventLoop eventLoop() {
         return eventLoop;

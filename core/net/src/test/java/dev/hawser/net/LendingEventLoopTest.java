@@ -87,6 +87,19 @@ class LendingEventLoopTest {
         } while (!driver.equals(home));
     }
 
+    @Test
+    void aTaskThatSaysItWillBlockIsRelievedAtOnce() {
+        lend(() -> {}).join();
+        Thread standIn = standIn();
+
+        lend(() -> {
+                    assertThat(NettyLoop.prepareToBlock()).isTrue();
+                    assertThat(loop.eventLoop().inEventLoop(standIn)).isTrue();
+                    assertThat(CompletableFuture.supplyAsync(NettyLoop::prepareToBlock, loop::execute).join()).isFalse();
+                })
+                .join();
+    }
+
     private static Thread standIn() {
         return Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().equals("lender-stand-in"))
