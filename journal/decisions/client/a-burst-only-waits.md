@@ -36,6 +36,17 @@ So we [switched four rules](a-burst-only-waits/wider-windows.patch) every four s
 
 No wider window carried more. Where cores are short, the denials cost more than the idle moments.
 
+On 46 machines, with a leader that was no longer saturated, an ordinary call queued for 0.02 ms on average. When that leader froze, no ordinary call failed, and the probe showed this for the services:
+
+| Second after the freeze | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Processes with a queue | 133 | 144 | 114 | 14 |
+| Their attempts in flight | 46,000 | 26,000 | 7,700 | 950 |
+| Their queued calls | 3,300 | 29,000 | 27,000 | 3,300 |
+| Denials for a commit | | 0.14 | 0.08 | 0.03 |
+
+The successor's thread ran or awaited a core for 93% of each of its first three seconds, so the windows did not limit it. They shut only once attempts come back, which is why a whole second's calls were in flight. Shutting them during the stall would have spared about 3,000 denials, or a twentieth of a second, and was not built.
+
 ## What a backlog costs the process
 
 One profile of the driver at `--rate 24`, with 65,000 calls queued:

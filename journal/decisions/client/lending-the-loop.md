@@ -42,6 +42,8 @@ A loop lends at most a third of its time, and none if over 16 tasks wait. So a c
 
 A pass of a client's loop now reads at most eight sockets, so a grant's body does not wait for a whole beat's frames. That was not timed alone.
 
+On 46 machines, in single runs on different hosts, the drivers took 26.4 cores, where they had taken 29.5. In the median driver, loops and workers together ran for about 0.8 cores and awaited one for about 0.5, against 0.96 and 1.19. All stalls of a driver in that run were on those that had a growing ZGC heap, in the second of a young collection.
+
 ## What is left
 
 By a profile with two loops, a driver's time goes to:
@@ -57,4 +59,4 @@ By a profile with two loops, a driver's time goes to:
 | The collector and the compiler | 12 |
 | The benchmark: pacing 8, browsing and recording 6, inspecting 3 | 17 |
 
-Nothing there is large, and most of it waits for memory, as 158 connections take turns on a core. Three more designs were counted and not built. Indexing a tail only when it is read would save about 1%, and appending several frames at once at most 4%, at twice the price of a read. Gathering a service's attempts for 2.5 ms would save 3% of the packets. Half of the former cost needs fewer frames.
+Nothing there is large, and most of it waits for memory, as 158 connections take turns on a core. Three more designs were counted and not built. Indexing a tail only when it is read would save about 1%, and appending several frames at once at most 4%, at twice the price of a read. Gathering a service's attempts for 2.5 ms would save 3% of the packets. Loading all of a section's lines of the tail before it is appended made that a fifth slower, switched. Half of the former cost needs fewer frames.
