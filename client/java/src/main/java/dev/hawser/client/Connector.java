@@ -35,8 +35,8 @@ public final class Connector {
                     "Connecting blocks, and would stop the connection's thread on which it was called.");
         }
         SSLContext tls = settings.tls() ? tlsContext(settings.trustedCertificates()) : null;
-        HawserClient client = start(
-                settings, outcomeListeners, loop -> new NettyDialer(loop, tls), NettyLoop::prepareToBlock);
+        HawserClient client =
+                start(settings, outcomeListeners, loop -> new NettyDialer(loop, tls), NettyLoop::prepareToBlock);
         try {
             client.connected().get(ClientSettings.toMicros(settings.connectTimeout()), TimeUnit.MICROSECONDS);
             return client;

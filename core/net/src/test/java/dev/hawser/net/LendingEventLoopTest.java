@@ -30,7 +30,7 @@ class LendingEventLoopTest {
         }
     };
     private final Thread home =
-            CompletableFuture.supplyAsync(Thread::currentThread, loop::execute).join();
+            CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
 
     @AfterEach
     void close() {
@@ -65,8 +65,7 @@ class LendingEventLoopTest {
                 })
                 .join();
 
-        assertThat(CompletableFuture.supplyAsync(NettyLoop::current, loop::execute)
-                        .join())
+        assertThat(CompletableFuture.supplyAsync(NettyLoop::current, loop).join())
                 .isSameAs(loop);
     }
 
@@ -81,8 +80,7 @@ class LendingEventLoopTest {
 
         Thread driver;
         do {
-            driver = CompletableFuture.supplyAsync(Thread::currentThread, loop::execute)
-                    .join();
+            driver = CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
             assertThat(driver).isIn(home, standIn());
         } while (!driver.equals(home));
     }
@@ -95,7 +93,9 @@ class LendingEventLoopTest {
         lend(() -> {
                     assertThat(NettyLoop.prepareToBlock()).isTrue();
                     assertThat(loop.eventLoop().inEventLoop(standIn)).isTrue();
-                    assertThat(CompletableFuture.supplyAsync(NettyLoop::prepareToBlock, loop::execute).join()).isFalse();
+                    assertThat(CompletableFuture.supplyAsync(NettyLoop::prepareToBlock, loop)
+                                    .join())
+                            .isFalse();
                 })
                 .join();
     }
@@ -116,8 +116,8 @@ class LendingEventLoopTest {
             }
         });
 
-        Thread driver = CompletableFuture.supplyAsync(Thread::currentThread, loop::execute)
-                .join();
+        Thread driver =
+                CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
         Thread worker =
                 CompletableFuture.supplyAsync(Thread::currentThread, offering).join();
         spins.set(false);
@@ -133,7 +133,7 @@ class LendingEventLoopTest {
         var blocked = lend(released::acquireUninterruptibly);
         Thread standIn = standIn();
 
-        CompletableFuture.runAsync(loop::close, loop::execute).join();
+        CompletableFuture.runAsync(loop::close, loop).join();
         released.release();
         blocked.join();
         home.join();
