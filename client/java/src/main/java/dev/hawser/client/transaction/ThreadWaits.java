@@ -15,10 +15,10 @@ final class ThreadWaits {
         oldest = (oldest + 1) % recentMicros.length;
     }
 
-    /** Returns the wait to allow for. It is the second longest, since one stall must not buy a long lease. */
+    /** Returns the wait to allow for. It is the median, since a short spell of stalls must not buy a long lease, which a whole queue would wait out. */
     long expectedMicros() {
         long[] sorted = recentMicros.clone();
         Arrays.sort(sorted);
-        return sorted[sorted.length - 2];
+        return sorted[sorted.length / 2 - 1];
     }
 }

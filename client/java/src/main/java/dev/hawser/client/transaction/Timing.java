@@ -22,7 +22,7 @@ final class Timing {
     private int runsEnded;
     private long bodyMicros;
     private long lastBodyMicros;
-    private long longestMicros;
+    private long longestBodyMicros;
     private long threadWaitMicros;
     private boolean hasWaitedForSession;
 
@@ -136,7 +136,7 @@ final class Timing {
         }
         bodyMicros += inBodyMicros;
         lastBodyMicros = inBodyMicros;
-        longestMicros = Math.max(longestMicros, tookMicros);
+        longestBodyMicros = Math.max(longestBodyMicros, inBodyMicros);
         threadWaitMicros = Math.max(0, tookMicros - inBodyMicros);
         calls.threadWaits.add(threadWaitMicros);
         calls.admission.onRun(tookMicros);
@@ -153,7 +153,7 @@ final class Timing {
 
     /** Returns how long the next run may take, the wait for a thread included. */
     long nextRunMicros() {
-        return Math.max(longestMicros, lastBodyMicros + calls.threadWaits.expectedMicros());
+        return longestBodyMicros + calls.threadWaits.expectedMicros();
     }
 
     /** Returns how much of the last run was spent outside the body, waiting for the executor and then for the loop. */
