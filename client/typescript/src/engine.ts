@@ -142,6 +142,8 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return this.#shortcuts.onExcerpt(message);
       case 'turnIsNext':
         return this.#shortcuts.onTurnIsNext();
+      case 'newLeader':
+        return this.#shortcuts.onLeaderNamed(message);
       case 'turnGrantedAt':
         return this.#shortcuts.onEarlyGrant(message);
       case 'turnGranted':

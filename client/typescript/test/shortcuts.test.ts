@@ -116,6 +116,19 @@ describe('a turn on a hot key', () => {
     expect(successor.dials).toBe(1);
   });
 
+  test('goes to the leader that a shortcut has named, which outlasts the news of the era', async () => {
+    const { gateway, successor, rewriteSlot } = await hotYard();
+    await gateway.say(wire.bookmark(1n, 5), hintWithFollower());
+    await pass(300);
+
+    await successor.say(wire.newLeader(YARD, 'successor:1'));
+    await gateway.say(wire.bookmark(2n, 9), end(101));
+    await rewriteSlot();
+
+    successor.take('askTurn');
+    expect(successor.dials).toBe(1);
+  });
+
   test('moves back to a shortcut while it waits, at its rank, and keeps that up to date with its view', async () => {
     const { gateway, leader, rewriteSlot } = await hotYard();
     await rewriteSlot();

@@ -208,6 +208,7 @@ const toProcess: ToProcess[] = [
   { kind: 'bookmarks', bookmarks },
   { kind: 'groups', shares: [7, 300], groups: [2, 1] },
   { kind: 'moved', share: 300, group: 2 },
+  { kind: 'newLeader', shares: [7], gateway: 'b:1', followers: ['c:1'] },
   { kind: 'turnGrantedAt', id, turn: 2, rank: 9n, limitMicros: 1_000_000, view: time },
   { kind: 'turnIsNext' },
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },

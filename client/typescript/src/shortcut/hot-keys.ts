@@ -48,6 +48,12 @@ export class HotKeys {
     if (this.#hints.size > MAX_KEYS) this.#hints.delete(this.#hints.keys().next().value!);
   }
 
+  follow({ shares, gateway, followers }: Incoming<'newLeader'>): void {
+    for (const [name, hint] of this.#hints) {
+      if (shares.includes(hint.share)) this.#hints.set(name, { ...hint, gateway, followers });
+    }
+  }
+
   /** Returns undefined if the key is not hot. */
   gatewayOf(key: ShareKey): string | undefined {
     return this.#hints.get(nameOf(key))?.gateway;

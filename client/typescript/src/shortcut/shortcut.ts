@@ -20,7 +20,7 @@ const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
 export type ShortcutAnswer = Incoming<
-  'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'moved'
+  'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'newLeader' | 'moved'
 >;
 
 /** A grant, and the view that it needs. */
@@ -230,6 +230,8 @@ export class Shortcut {
         return this.#collect(message);
       case 'frameEnd':
         return this.#onFrameEnd(message.view);
+      case 'newLeader':
+        return around.onAnswer(message);
       case 'turnIsNext':
         // There is just time for both to arrive. The view keeps the grant's frame short.
         this.#fetchOtherShares();

@@ -61,6 +61,7 @@ export class Shortcuts implements Surroundings {
   /** Whether the followers send each step, and have not been told where to stop. */
   #followersAwaitEnd = false;
   #leaderIsNewUntilMs = -Infinity;
+  #namedLeader = { gateway: '', isNewUntilMs: 0 };
   #excerptsAwaited = 0;
   #ticker: ReturnType<typeof setInterval> | undefined;
 
@@ -243,9 +244,18 @@ export class Shortcuts implements Surroundings {
   onNewLeader(group: number): void {
     this.#leaderIsNewUntilMs = performance.now() + NEW_LEADER_MS;
     for (const shortcut of this.#byGateway.values()) {
-      if (this.isIdleAtFollower(shortcut)) continue;
+      const hasWon =
+        shortcut.gateway === this.#namedLeader.gateway && performance.now() < this.#namedLeader.isNewUntilMs;
+      if (hasWon || this.isIdleAtFollower(shortcut)) continue;
       if (shortcut.shares.some((share) => this.#groupOf.get(share) === group)) this.onOtherEra(shortcut);
     }
+  }
+
+  /** Takes a shortcut's news of an election, which may come before the main session's or after it. */
+  onLeaderNamed(news: Incoming<'newLeader'>): void {
+    this.#leaderIsNewUntilMs = performance.now() + NEW_LEADER_MS;
+    this.#namedLeader = { gateway: news.gateway, isNewUntilMs: this.#leaderIsNewUntilMs };
+    this.hotKeys.follow(news);
   }
 
   #rest(gateway: string): void {

@@ -523,6 +523,7 @@ export type ToProcess =
   | { kind: 'fetched'; request: number; share: number; generation: number; movedTo: number; extract: Extract }
   | { kind: 'hits'; request: number; hits: Hit[] }
   | { kind: 'turnGrantedAt'; id: values.TxId; turn: number; rank: bigint; limitMicros: number; view: number }
+  | { kind: 'newLeader'; shares: number[]; gateway: string; followers: string[] }
   | { kind: 'switched'; version: number }
   | { kind: 'closedShares'; request: number; shares: ClosedShare[] }
   | { kind: 'forms'; share: number; inUse: values.KeyForm[]; unused: values.KeyForm[] }
@@ -624,6 +625,8 @@ export function readToProcess(input: Reader): ToProcess {
       return { kind: 'hits', request: input.varint(), hits: input.list((input) => readHit(input)) };
     case 140:
       return { kind: 'turnGrantedAt', id: values.readTxId(input), turn: input.varint(), rank: input.bigVarint(), limitMicros: input.varint(), view: input.varint() };
+    case 141:
+      return { kind: 'newLeader', shares: input.list((input) => input.varint()), gateway: input.string(), followers: input.list((input) => input.string()) };
     case 173:
       return { kind: 'switched', version: input.varint() };
     case 180:

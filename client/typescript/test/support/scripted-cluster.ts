@@ -126,6 +126,8 @@ export const wire = {
   deniedAsMoved: ({ id, number }: Named) =>
     writeId(new Writer().byte(9), id).varint(number).varint(7).byte(12).varint(0).key(''),
   bookmark: (era: bigint, index: number) => new Writer().byte(40).varint(1).varint(1).i64(era).varint(index).i64(-era),
+  newLeader: (share: number, gateway: string) =>
+    new Writer().byte(141).varint(1).varint(share).string(gateway).varint(0),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
   excerpt(share: number, through: number, entries: Writer[]) {

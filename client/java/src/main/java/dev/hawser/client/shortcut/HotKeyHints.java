@@ -30,6 +30,12 @@ final class HotKeyHints {
         hints.put(place, new Hint(hint.gateway(), hint.followers(), nowMicros));
     }
 
+    void follow(ToProcess.NewLeader news) {
+        hints.replaceAll((place, hint) -> news.shares().contains(place.share)
+                ? new Hint(news.gateway(), news.followers(), hint.heardAtMicros)
+                : hint);
+    }
+
     boolean isEmpty() {
         return hints.isEmpty();
     }

@@ -151,7 +151,7 @@ final class Timing {
         return lastBodyMicros;
     }
 
-    /** Returns how long the next run may take, the wait for a thread included. */
+    /** Returns how long the next run may take, with the process's usual wait for a thread. */
     long nextRunMicros() {
         return longestBodyMicros + calls.threadWaits.expectedMicros();
     }

@@ -279,6 +279,12 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /** From version 11, tells a shortcut of its shares' new leader. It replaces the addresses of every {@code HotKey} in those shares. */
+    @Kind(141)
+    record NewLeader(List<Integer> shares, String gateway, List<String> followers) implements ToProcess {
+        public static final int FIRST_VERSION = 11;
+    }
+
     /** Says that a turn on a hot key is next in line, so that the process can get its view up to date. A main session gets it from version 11. */
     @Kind(20)
     record TurnIsNext() implements ToProcess {}

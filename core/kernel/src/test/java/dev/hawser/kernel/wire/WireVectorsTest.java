@@ -230,6 +230,7 @@ class WireVectorsTest {
         messages.put("bookmarks", new ToProcess.Bookmarks(BOOKMARKS));
         messages.put("groups", new ToProcess.Groups(List.of(7, 300), List.of(2, 1)));
         messages.put("moved", new ToProcess.Moved(300, 2));
+        messages.put("newLeader", new ToProcess.NewLeader(List.of(7), "b:1", List.of("c:1")));
         messages.put("turnGrantedAt", new ToProcess.TurnGrantedAt(ID, 2, 9, 1_000_000, TIME));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));

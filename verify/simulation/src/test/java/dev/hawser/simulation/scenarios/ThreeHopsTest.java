@@ -127,6 +127,48 @@ class ThreeHopsTest {
         assertThat(hopsPerHandoff()).isLessThan(3.8);
     }
 
+    @Test
+    void aWritersFirstTurnAfterAnElectionGoesStraightToTheNewLeader() {
+        begin(3, Versions.CLUSTER.newest(), false);
+        crowd.finish();
+        story.leaderOf("share0").cutPower();
+        story.passMillis(1_200);
+        List<String> asked = new ArrayList<>();
+        story.cluster
+                .links()
+                .setTap((from, to, fromProcess, bytes) -> Wiretap.unpack(fromProcess, bytes).stream()
+                        .filter(ToGateway.AskTurn.class::isInstance)
+                        .forEach(ask -> asked.add(to)));
+
+        Writer writer = crowd.all.get(0);
+        story.await(writer.client.hawser().runAsync(tx -> writer.rewrite(tx, "share0", "hot")));
+
+        assertThat(asked).containsExactly(story.leaderOf("share0").host());
+    }
+
+    /** The process's first run waits for a thread as long as its next will. That is no reason to keep the queue waiting. */
+    @Test
+    void aProcessInASpellOfStallsBuysNoLongLease() {
+        begin(3, Versions.CLUSTER.newest(), false);
+        var stalling =
+                new Writer(story, story.shares, List.of(story.cluster.gateways().get(0)));
+        List<Message> asks = new ArrayList<>();
+        story.cluster
+                .links()
+                .setTap((from, to, fromProcess, bytes) -> Wiretap.unpack(fromProcess, bytes).stream()
+                        .filter(message -> message instanceof ToGateway.AskTurn && from.equals(stalling.client.name()))
+                        .forEach(asks::add));
+
+        for (int call = 0; call < 3; call++) {
+            stalling.client.process().pause(Micros.ofMillis(150));
+            story.await(stalling.client.hawser().runAsync(tx -> stalling.rewrite(tx, "share0", "hot")));
+        }
+
+        assertThat(asks)
+                .hasSizeGreaterThanOrEqualTo(3)
+                .allMatch(ask -> ((ToGateway.AskTurn) ask).leaseMicros() < Micros.ofMillis(50));
+    }
+
     /** A third of the processes are stopped for a fifth of the time, in slices of 5 to 45 ms. */
     @Test
     void holdersThatStutterAreRacedAndStillGetTheirTurns() {

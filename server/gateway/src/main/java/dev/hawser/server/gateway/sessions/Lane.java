@@ -36,6 +36,7 @@ import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
+import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToLane;
 import java.util.ArrayList;
@@ -153,6 +154,7 @@ public final class Lane {
         services.history().start();
         courier.open(Mailbox.Kind.LANE, services.routes().lane(), ToLane::read, this::take);
         paths.leaders().onNewLeader(loop, group -> {
+            tellShortcutsOfLeader(group);
             services.turns().leaderChanged(group);
             services.commits().leaderChanged(group);
             services.resolver().leaderChanged(group);
@@ -272,23 +274,41 @@ public final class Lane {
         }
     }
 
-    /** Only among three voters can a follower tell by itself that a batch is committed. */
     private ToProcess.HotKey hintOf(ToLane.HotKey hot) {
-        Catalog catalog = services.catalog();
-        Layout layout = catalog.layout();
-        ShareEntry share = catalog.share(hot.share());
-        List<Integer> voters =
-                layout == null || share == null || !layout.dataGroups().contains(share.group())
-                        ? List.of()
-                        : layout.group(share.group()).wanted();
-        List<String> followers = voters.size() != 3 || !voters.contains(hot.leader())
+        ShareEntry share = services.catalog().share(hot.share());
+        List<String> followers = share == null ? List.of() : followersOf(share.group(), hot.leader());
+        return new ToProcess.HotKey(hot.share(), hot.key(), services.catalog().gatewayOn(hot.leader()), followers);
+    }
+
+    /** A hot key's writer would else learn of the new leader only from its next turn, which would go the long way. */
+    private void tellShortcutsOfLeader(int group) {
+        Leaders.Leader leader = paths.leaders().leaderOf(group);
+        if (leader == null) {
+            return;
+        }
+        String gateway = services.catalog().gatewayOn(leader.server());
+        List<String> followers = followersOf(group, leader.server());
+        for (Connection connection : connections.values()) {
+            Session session = connection.session();
+            if (session != null) {
+                session.onNewLeader(group, gateway, followers);
+            }
+        }
+    }
+
+    /** Only among three voters can a follower tell by itself that a batch is committed. */
+    private List<String> followersOf(int group, int leader) {
+        Layout layout = services.catalog().layout();
+        List<Integer> voters = layout == null || !layout.dataGroups().contains(group)
+                ? List.of()
+                : layout.group(group).wanted();
+        return voters.size() != 3 || !voters.contains(leader)
                 ? List.of()
                 : voters.stream()
-                        .filter(voter -> voter != hot.leader())
-                        .map(catalog::gatewayOn)
+                        .filter(voter -> voter != leader)
+                        .map(services.catalog()::gatewayOn)
                         .filter(gateway -> !gateway.isEmpty())
                         .toList();
-        return new ToProcess.HotKey(hot.share(), hot.key(), catalog.gatewayOn(hot.leader()), followers);
     }
 
     private void onMove(int share) {

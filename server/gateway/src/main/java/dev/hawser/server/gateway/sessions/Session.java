@@ -361,6 +361,18 @@ final class Session implements Caller, Fetches.Reader {
         }
     }
 
+    void onNewLeader(int group, String gateway, List<String> followers) {
+        if (shortcut && outlet.speaks(ToProcess.NewLeader.FIRST_VERSION)) {
+            List<Integer> shares = frames.shares().all().stream()
+                    .filter(share -> share.group() == group)
+                    .map(OpenShare::id)
+                    .toList();
+            if (!shares.isEmpty()) {
+                send(new ToProcess.NewLeader(shares, gateway, followers));
+            }
+        }
+    }
+
     void onJudged(ToLane.Judged judged) {
         bookmarks.take(judged);
         frames.stir();
