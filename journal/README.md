@@ -229,6 +229,7 @@ Backups, restores and imports.
 
 | Page | The question | Status |
 |---|---|---|
+| [top-quotas-and-archives](decisions/cli/top-quotas-and-archives.md) | How is a greedy client found and held back, and a share archived, at no cost to the leader? | current |
 | [last-backup](decisions/cli/last-backup.md) | How does a backup before a move leave nothing behind? | current |
 | [closed-shares](decisions/cli/closed-shares.md) | How does no application see half of an import or a restore, and why does a second run revive nothing? | current |
 | [import-plans](decisions/cli/import-plans.md) | How are the dumps of databases told from spreadsheets, and how does a user correct a wrong reading? | current |
