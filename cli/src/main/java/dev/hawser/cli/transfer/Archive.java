@@ -15,6 +15,7 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.SealNote;
 import dev.hawser.server.json.JsonEntry;
@@ -145,10 +146,11 @@ record Archive(Hawser hawser, String name, Path folder) {
 
     /** The line of a queue's item has only the queue's key. And an export says of a reference only whether its share exists. */
     private static boolean holds(JsonEntry entry, Change.Put object) {
-        boolean isItem = entry.collection() != null && entry.collection().kind() == CollectionKind.QUEUE;
-        return (isItem
-                        ? entry.collection().range().contains(object.key())
-                        : object.key().equals(entry.key()))
+        CollectionKey collection = entry.collection();
+        boolean hasItsKey = collection != null && collection.kind() == CollectionKind.QUEUE
+                ? collection.range().contains(object.key())
+                : object.key().equals(entry.key());
+        return hasItsKey
                 && (Arrays.equals(entry.object(), object.object())
                         || shown(entry.object()).equals(shown(object.object())));
     }

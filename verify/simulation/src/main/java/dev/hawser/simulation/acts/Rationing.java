@@ -120,8 +120,8 @@ public final class Rationing {
 
     private String insist(String command, String arguments) {
         long endMicros = stage.timeline().nowMicros() + Stage.RECOVERY_MICROS;
-        String reply;
-        while ((reply = ask(command, arguments)).isEmpty()) {
+        String reply = ask(command, arguments);
+        for (; reply.isEmpty(); reply = ask(command, arguments)) {
             Violation.require(stage.timeline().nowMicros() < endMicros, () -> command + " keeps failing");
         }
         return reply;

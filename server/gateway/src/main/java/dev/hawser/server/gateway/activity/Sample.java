@@ -15,7 +15,7 @@ final class Sample {
     /** Returns for how many events this one stands, or 0 if it is not picked. */
     int weigh(int costIfPicked) {
         long draw = (++events * GOLDEN_RATIO) >>> Integer.SIZE;
-        if (draw * oneIn >>> Integer.SIZE != 0) {
+        if (((draw * oneIn) >>> Integer.SIZE) != 0) {
             return 0;
         }
         int weight = oneIn;
