@@ -71,6 +71,19 @@ class MissedDeadlineTest extends ClientStory {
     }
 
     @Test
+    void theTimeForWhichAGatewayHoldsAPulseIsNoPartOfTheRoundTrip() {
+        gateway.roundTripMillis = 420;
+        gateway.pulseHeldMillis = 20;
+        loop.passMillis(2_000);
+        var call = rewriteSlotWithin(1_000);
+        Attempt attempt = submitted();
+        loop.passMillis(400);
+        deny(attempt, Denial.Reason.CONFLICT, 7);
+
+        assertEndsWith(call, "SLOW_LINK", "400 ms");
+    }
+
+    @Test
     void aBodyThatOverrunsIsNoConflict() {
         var call = client.runAsync(TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(500)), tx -> {
             write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");

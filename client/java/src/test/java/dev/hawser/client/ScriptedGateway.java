@@ -49,6 +49,9 @@ final class ScriptedGateway implements Dialer {
     long lastProbe;
     long roundTripMillis;
 
+    /** The part of the round trip for which a pulse says that it has been held. */
+    long pulseHeldMillis;
+
     private final ManualLoop loop;
     private final List<ToGateway> heard = new ArrayList<>();
     private @Nullable ScriptedLink current;
@@ -163,7 +166,7 @@ final class ScriptedGateway implements Dialer {
                     loop.execute(() -> deliver(new ToProcess.Excerpt(List.of())));
                 } else if (message instanceof ToGateway.Probe probe && answering) {
                     lastProbe = probe.number();
-                    afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), time, unavailable)));
+                    afterRoundTrip(() -> deliver(new ToProcess.Pulse(probe.number(), time, unavailable, 1_000 * pulseHeldMillis)));
                     if (keepsViewFresh) {
                         loop.execute(() -> deliver(new ToProcess.FrameEnd(view, probe.number())));
                     }
