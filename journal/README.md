@@ -182,6 +182,7 @@ Frames, sessions and choosing a gateway.
 | [commit-path](decisions/gateway/commit-path.md) | Should a commit go through its gateway, or straight to the leaders? | current |
 | [one-log-lane](decisions/gateway/one-log-lane.md) | What does a gateway spend on an attempt? | current |
 | [copies](decisions/gateway/copies.md) | Does a gateway need whole copies, and how far is it from its roofline? | current |
+| [what-a-lane-pays-for](decisions/gateway/what-a-lane-pays-for.md) | What do frames and wake-ups cost on real machines, and do gateways cause the stalls? | current |
 | [one-log-thin-gateways](decisions/gateway/one-log-thin-gateways.md) | Where does a gateway's time go? | partly replaced |
 | [piles-of-unknowns](decisions/gateway/piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? | current |
 | [gateway-affinity](decisions/gateway/gateway-affinity.md) | Which gateway should serve a process? | current |

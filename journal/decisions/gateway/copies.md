@@ -1,6 +1,6 @@
 # Does a gateway need whole copies, and where does its time go?
 
-**Status: current.** It goes on from [one-log-thin-gateways](one-log-thin-gateways.md).
+**Status: current.** It goes on from [one-log-thin-gateways](one-log-thin-gateways.md). [what-a-lane-pays-for](what-a-lane-pays-for.md) has since measured that a frame costs far less than is estimated here.
 
 ## The problem
 

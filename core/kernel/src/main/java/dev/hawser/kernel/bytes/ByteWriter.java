@@ -13,7 +13,7 @@ public final class ByteWriter {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private static final int FIRST_BYTES = 128;
-    private static final int MAX_KEPT_BYTES = 128 << 10;
+    static final int MAX_KEPT_BYTES = 128 << 10;
 
     private byte[] array;
     private int size;

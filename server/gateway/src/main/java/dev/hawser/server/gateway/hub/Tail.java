@@ -15,6 +15,9 @@ final class Tail {
     private static final int MIN_BYTES = 1024;
     private static final int MIN_ENTRIES = 16;
 
+    /** A usual tail gets as much room again, so that each byte is moved about once. A larger one gets half. */
+    private static final int MOST_DOUBLED_BYTES = 1 << 20;
+
     private byte[] bytes = new byte[0];
 
     /** See {@link Entries}. */
@@ -68,8 +71,10 @@ final class Tail {
         int count = to - from;
         int length = byteCount();
         int start = endOffset - length;
-        byte[] newBytes = new byte[Math.max(MIN_BYTES, length + length / 2 + spareBytes)];
-        long[] newIndex = new long[COLUMNS * (MIN_ENTRIES + count + count / 2) + 1];
+        byte[] newBytes = new byte
+                [Math.max(MIN_BYTES, length + Math.max(length / 2, Math.min(length, MOST_DOUBLED_BYTES)) + spareBytes)];
+        long[] newIndex =
+                new long[COLUMNS * (MIN_ENTRIES + count + (length <= MOST_DOUBLED_BYTES ? count : count / 2)) + 1];
         System.arraycopy(bytes, start, newBytes, 0, length);
         System.arraycopy(index, COLUMNS * from, newIndex, 0, COLUMNS * count + 1);
         for (int i = 0; i <= count; i++) {
