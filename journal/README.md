@@ -53,7 +53,8 @@ The Java client, and the rules that TypeScript shares.
 | [blind-writes](decisions/client/blind-writes.md) | Who checks a write that has read nothing? | current |
 | [two-rules-for-unknown-fields](decisions/client/two-rules-for-unknown-fields.md) | Why is the delete refused, and how does a leader guard fields that it has no types for? | current |
 | [shortcut](decisions/client/shortcut.md) | How can a turn skip its gateway, and the process still have one view? | current |
-| [entries-by-shortcut](decisions/client/entries-by-shortcut.md) | Which way do the other keys of a hot share take, and when does a loser need no ticket? | current |
+| [entries-by-shortcut](decisions/client/entries-by-shortcut.md) | Which way do the other keys of a hot share take, and when does a loser need no ticket? | replaced |
+| [a-second-try](decisions/client/a-second-try.md) | What does a loser do before it queues, and which way does its turn then take? | current |
 | [everyday](decisions/client/everyday.md) | What do other products' users trip over? | current |
 | [beside-applications](decisions/client/beside-applications.md) | How does the client live with an application's Netty, Micrometer and Spring? | current |
 | [timing-each-call](decisions/client/timing-each-call.md) | Does any call grow faster than its job? | current |
@@ -136,6 +137,8 @@ Deciding, commits across groups, turns and the history.
 | [one-log-turns](decisions/store/one-log-turns.md) | What do turns cost on one log? | current |
 | [three-hops](decisions/store/three-hops.md) | How can a hot key change hands in three hops, and no body see what is not durable? | current |
 | [late-holders](decisions/store/late-holders.md) | When is a holder raced, and how does a new leader set its leases? | current |
+| [a-stall-buys-no-lease](decisions/store/a-stall-buys-no-lease.md) | Where does a handoff go on real machines, and why did one driver's stall cost a third of them? | current |
+| [a-turn-and-other-groups](decisions/store/a-turn-and-other-groups.md) | Can a holder run without the groups that its body does not read? | current |
 | [adopting-ids](decisions/store/adopting-ids.md) | What if two processes run different work under one id? | current |
 | [range-reads](decisions/store/range-reads.md) | How is a range validated without looking at what is in it? | current |
 | [closed-times](decisions/store/closed-times.md) | Who must wait for an undecided commit? | current |

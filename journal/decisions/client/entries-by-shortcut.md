@@ -1,6 +1,6 @@
 # The hot share's other keys
 
-**Status: current.** It goes on from [one-log-turns](../store/one-log-turns.md).
+**Status: replaced** by [a-second-try](a-second-try.md). It goes on from [one-log-turns](../store/one-log-turns.md).
 
 ## The problem
 

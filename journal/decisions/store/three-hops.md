@@ -27,7 +27,7 @@ We chose by this count, and built only the third.
 4. **A grant for another gateway goes ahead too,** with the votes, through the follower that feeds it.
 5. **The shortcuts to followers outlast an election.** Each is given the process's bookmarks ahead of any message, as a hello would be. So the way to the new leader is open, and its hub has the tails already.
 
-With five voters, several groups or a cluster that has not switched, no followers are named, and four hops remain. During a change of members the followers wait for the leader's notice, and the leader's frame wins.
+[Several groups](a-turn-and-other-groups.md) came later. With five voters or a cluster that has not switched, no followers are named, and four hops remain. During a change of members the followers wait for the leader's notice, and the leader's frame wins.
 
 ## Figures
 
