@@ -14,13 +14,13 @@ All times below are from two cores of a machine with a load of 60 to 95, and one
 
 A table that is full keeps the leaders of each column, and adds up the rest by identity. Keeping the first comers would let a client with countless labels hide all others.
 
-The first version sampled about 200 writers a second, and counted every loser. In a starved run of `peak` it took 37 of the lane's 836 samples, which was 0.2% of a core. Nearly all of that was the keys, and a full table of them was sorted on the lane that hands hot keys over. So the sample is now a sixth as large, and the losers are sampled too.
+The first version sampled about 200 writers a second, and counted every loser. In a starved run of `peak` it took 37 of the lane's 836 samples, which was 0.2% of a core. Nearly all of that was the keys, and a full table of them was sorted on the lane that hands hot keys over. So the sample is now a sixth as large, and the losers are sampled too. With `top` refreshing and quotas on every share and subject, the two then took 56 of a server's 3,318 samples, or 1.7%, at 1,669 commits a second. Five were on the leader's thread, which had 773. That is one run, and none was made at full size.
 
 The meters have the largest figures but no names, as anybody may read them.
 
 ## Quotas
 
-A size is checked by the rehearsal that a full cluster already uses, and only for a commit whose upper bound does not fit. Without any size quota, the leader tests one boolean. Quotas on every share and subject took 1 of the server's 1,759 samples.
+A size is checked by the rehearsal that a full cluster already uses, and only for a commit whose upper bound does not fit. Without any size quota, the leader tests one boolean.
 
 | Option | Verdict |
 |---|---|
