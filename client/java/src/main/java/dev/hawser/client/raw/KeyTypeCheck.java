@@ -126,6 +126,7 @@ public final class KeyTypeCheck {
         }
         Contents.Sighting earlier = passed;
         if (earlier != null && reader.base().contents().stillHas(earlier)) {
+            provedBy = reader.base().token;
             return true;
         }
         if (mayMixTypes) {

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,49 @@ class ContentsTest {
         }
 
         assertThat(changedBytes).isCloseTo(pageBytes / pageBytesPerTailByte, withinPercentage(20));
+    }
+
+    @Test
+    void aShareThatKeepsBeingFoldedEarlyGetsShortTailsAgain() {
+        for (int i = 0; i < 60_000; i++) {
+            apply(new Change.Put(keyOf(i % 10_000), field("a", 100)));
+        }
+        for (int i = 0; i < 3; i++) {
+            apply(new Change.Put(keyOf(i), field("a", 100)));
+            editor.fold();
+        }
+
+        apply(new Change.Put(keyOf(0), field("a", 100)));
+        Contents.Sighting inFirstTail = Objects.requireNonNull(editor.freeze().sight(keyOf(0)));
+        for (int i = 1; i < 100; i++) {
+            apply(new Change.Put(keyOf(i), field("a", 100)));
+        }
+
+        // A sighting lasts as long as its tail.
+        assertThat(editor.freeze().stillHas(inFirstTail)).isFalse();
+    }
+
+    @Test
+    void versionsAreTheSameIfTheLoopOvertakesAHelperThatHasBegun() {
+        int keys = 6_000;
+        var before = new Version(editor.freeze(), new TreeMap<>(model));
+        List<CompletableFuture<Void>> helpings = new ArrayList<>();
+        for (int frame = 1; frame <= 1_000; frame++) {
+            for (int i = 0; i < 100; i++) {
+                apply(randomChange(keyOf(random.nextInt(keys)), 5));
+            }
+            editor.freeze();
+            helperTasks.forEach(fold -> helpings.add(CompletableFuture.runAsync(fold)));
+            if (!helperTasks.isEmpty() && random.nextBoolean()) {
+                LockSupport.parkNanos(random.nextInt(1_000_000));
+                editor.fold();
+            }
+            helperTasks.clear();
+        }
+
+        helpings.forEach(CompletableFuture::join);
+        assertThat(helpings).isNotEmpty();
+        checkLookUps(before, new Version(editor.freeze(), new TreeMap<>(model)), keys);
     }
 
     @Test
