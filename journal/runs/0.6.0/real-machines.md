@@ -217,3 +217,9 @@ The leader's thread, the stores' objects, the lane and the client are to be rede
 ### The question
 
 Stores keep larger pages and pace their checkpoints, stale attempts are denied from their bytes, and an idle client loop runs bodies itself. Does the port now run with default settings, and in which steps does a handoff spend its time? What do a longer beat, fewer batches, fewer client loops and a heap in huge pages gain where a wake-up is dear?
+
+## The seventh visit
+
+### The question
+
+Drivers have fixed heaps, followers serve the copies, and a stall buys no long lease. What is left of the tails? What do the variants of the leader's sockets, of races and of the client's loop gain, and how long does a restart of all stores take now?
