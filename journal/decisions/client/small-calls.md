@@ -14,6 +14,8 @@
 
 **The history** is filtered at the gateway, and not at the store. That needs no change between servers, and the client's link is the slow one. The time still grows with the span. A search does not know the type of its key, and each client has its own text for a tuple. So the gateway only tests whether each part of a stored key occurs in the text, and the client judges the rest.
 
+**A slice** far into a list still passes over the pages before it in Java: 0.09 ms among 1,000 elements, and 3.3 ms among 500,000, where all entries took 1.1 s.
+
 **Takers.** Waking the calls with equal reads strictly one after another would make fifty calls that wait for one flag take fifty round trips. So the others sleep on only if the first one's run writes what it has read, and for at most 250 ms.
 
 **Not done: `size` of an unopened map** still downloads it. The leader cannot count 500,000 keys in one step, as it does nothing else meanwhile. Counts of pieces must then hold at one time, and the pieces' bounds shift at each renewal. Pages that know their counts would make it one step.

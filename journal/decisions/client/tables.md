@@ -15,3 +15,5 @@
 | Of which scripts | 7% / 8% | 11% / 10% |
 
 These are single runs of `npm run bench -- --table N`, with the browser and the writer on two cores of a machine with three times as many busy threads as cores. The two clocks differ, so the first two rows compare only roughly. **The goal of 15% was not shown.** Over half of the time is outside scripts, and the page's totals change in most frames. One of the later four runs had a task of 59 ms. Building 126,000 rows of 500,000 entries took one task of 2 to 4 s.
+
+In Java, on the same machine, a page of 50 took 27 µs among 1,000 rows and 141 µs among 500,000. A commit that reads a sum took 2.0 and 1.7 ms. Building all 500,000 rows took 8 s.

@@ -73,7 +73,7 @@ public final class LocalTable<K, V> implements Table<K, V> {
                 < maps.size()) {
             throw new IllegalArgumentException("A table cannot have a map twice.");
         }
-        return new LocalTable<>(maps, value -> true, (a, b) -> 0, Map.of(), false);
+        return new LocalTable<>(maps, value -> true, (unusedOne, unusedOther) -> 0, Map.of(), false);
     }
 
     @Override

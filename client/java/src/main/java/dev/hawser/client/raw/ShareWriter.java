@@ -137,7 +137,12 @@ public final class ShareWriter implements ShareReader {
 
     @Override
     public void loadAll(List<Key> keys) {
-        for (List<Key> missing = keys; remote != null && (missing = remote.copy.missingOf(missing)).size() > 1; ) {
+        List<Key> missing = keys;
+        while (remote != null) {
+            missing = remote.copy.missingOf(missing);
+            if (missing.size() <= 1) {
+                return;
+            }
             fetchOnce(remote, Selection.ofKeys(missing));
         }
     }
