@@ -20,6 +20,7 @@ from hawser import (
     Transaction, Unavailable,
 )
 from hawser._gateways import Gateways
+from hawser._live import _events
 
 GATEWAYS = os.environ["GATEWAYS"]
 
@@ -155,21 +156,62 @@ class ClientTest(unittest.TestCase):
             while not stop.is_set():
                 self.hawser.transact(move_some)
 
-        def is_whole(now: Snapshot) -> bool:
-            self.assertEqual(sorted(key for slots in maps for key in slots.items(now)), list(range(1500)))
-            seen.add(now.time)
-            return len(seen) >= 5
+        after, shown = Snapshot._after, []
 
-        with ThreadPoolExecutor(1) as thread:
-            moving = thread.submit(move)
+        def note(earlier: Snapshot, entries: Any, cluster_time: int) -> Snapshot:
+            shown.append(after(earlier, entries, cluster_time))
+            return shown[-1]
+
+        with mock.patch.object(Snapshot, "_after", note), ThreadPoolExecutor(2) as threads:
+            moving = [threads.submit(move) for _ in range(2)]
             try:
-                for _ in range(5):
-                    seen: set[int] = set()
+                for _ in range(8):
                     with self.connect() as hawser:
-                        hawser.wait_for(is_whole, 60)
+                        first = hawser.snapshot().time
+                        hawser.wait_for(lambda now: now.time > first, 60)
             finally:
                 stop.set()
-            moving.result()
+            for mover in moving:
+                mover.result()
+        for now in (now for now in shown if now._pattern.startswith(self.prefix)):
+            self.assertEqual(sorted(key for slots in maps for key in slots.items(now)), list(range(1500)))
+
+    def test_a_slow_reader_is_told_of_no_moment_within_its_scan_or_within_a_commit(self) -> None:
+        def put(*keys: str, size: int = 1) -> None:
+            self.each(len(keys), lambda tx, i: self.slots.put(tx, keys[i], "x" * size))
+
+        def watch(query: str = "") -> Any:
+            link = http.client.HTTPConnection(GATEWAYS.split(",")[0], timeout=60)
+            self.addCleanup(link.close)
+            link.request("GET", f"/v1/watch?pattern={self.yard}{query}")
+            return _events(link.getresponse())
+
+        def until_whole(events: Any) -> str:
+            while True:
+                position, event = next(events)
+                copy.update({entry["key"]: entry["version"] for entry in event["entries"]})
+                if position:
+                    return str(position)
+
+        # The link cannot hold so much, so the scan stands still between "a" and "z".
+        for i in range(8):
+            put(*(f"m{i}{j}" for j in range(3)), size=1_000_000)
+        put("z")
+        copy: dict[str, str | None] = {}
+        events = watch()
+        next(events)
+        for key in "bcd":
+            put(key, size=200_000)
+        self.hawser.transact(lambda tx: self.slots.move(tx, "z", self.slots, "a"))
+        position = until_whole(events)
+        self.assertEqual([key for key in "az" if copy.get(key)], ["a"])
+
+        put("small")
+        put(*(f"large{i}" for i in range(500)), size=1000)
+        events = watch("&after=" + position)
+        while (count := sum(key.startswith("large") for key in copy)) == 0:
+            until_whole(events)
+        self.assertEqual(count, 500)
 
     def test_a_deleted_share_leaves_the_copy(self) -> None:
         self.hawser.transact(lambda tx: self.slots.put(tx, "A", 1))

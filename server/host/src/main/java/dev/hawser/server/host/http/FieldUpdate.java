@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -135,7 +136,7 @@ final class FieldUpdate {
                                     .formatted(
                                             share.base().name(),
                                             CollectionKey.describe(key),
-                                            failure.getMessage()
+                                            String.valueOf(failure.getMessage())
                                                     .replace("the any field", "the field")
                                                     .replace(", and has a default", "")),
                             failure);
@@ -158,14 +159,15 @@ final class FieldUpdate {
                     object == null
                             ? List.of()
                             : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN));
-            return lost.get().isEmpty() || !run.takesRefutation();
+            return Objects.requireNonNull(lost.get()).isEmpty() || !run.takesRefutation();
         };
         boolean isOwn = share.writesTo(key).stream()
                 .anyMatch(write -> write instanceof Change.Put || write instanceof Change.Delete);
         byte[] own = isOwn ? share.peek(key) : null;
         run.checkLast(() -> {
             if (!(isOwn ? losesNone.test(own) : share.passes(key, losesNone))) {
-                throw Removals.refusal(share.base().name(), key, lost.get(), knows, "overwrite");
+                throw Removals.refusal(
+                        share.base().name(), key, Objects.requireNonNull(lost.get()), knows, "overwrite");
             }
         });
     }
