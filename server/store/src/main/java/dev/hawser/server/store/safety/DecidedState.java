@@ -5,13 +5,21 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.commit.Acknowledgement;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.PlainAttempts;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
+import dev.hawser.server.store.claims.ClaimTable;
+import dev.hawser.server.store.tables.Lookahead;
+import dev.hawser.server.store.tables.PendingIds;
+import dev.hawser.server.store.tables.RecentWrites;
+import dev.hawser.server.store.types.DecidedWrites;
+import dev.hawser.server.store.types.UnseenWrites;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * moves it only notes which attempts they concern. An attempt that meets one of those waits until the log has applied it, just as if it had
  * arrived a moment later. That is rare, and spares a second ledger.
  */
-final class DecidedState extends GroupView {
+final class DecidedState extends GroupView implements DecidedWrites {
     /** So many writes of each batch, of those that are not plain, are compared with what the log has made of them. */
     private static final int SAMPLED_WRITES = 8;
 
@@ -98,8 +107,9 @@ final class DecidedState extends GroupView {
                 toSample.add(Map.entry(share, key));
             }
         });
-        lookahead = new Lookahead(applied, recentWrites, writes.pending, ids);
-        unseen = new UnseenWrites(this);
+        lookahead = new Lookahead(applied.ledger, applied.prefetcher, recentWrites, writes.pending, ids);
+        unseen = new UnseenWrites(
+                this, last, undecided.all().stream().map(Prepared::attempt).toList());
     }
 
     @Override
@@ -108,13 +118,26 @@ final class DecidedState extends GroupView {
     }
 
     @Override
-    ShareView share(int id) {
+    public ShareView share(int id) {
         return writes.over(id);
     }
 
     @Override
     ShareView shareToWrite(int id) {
         return writes.over(id);
+    }
+
+    @Override
+    public @Nullable Mark writeMarkIn(int share, KeyRange range, Predicate<Key> test) {
+        ClaimTable.Held<Prepared> mark = undecided
+                .marks()
+                .find(
+                        new Claim(share, range, Claim.Mode.READ),
+                        held -> held.claim().mode() != Claim.Mode.READ
+                                && test.test(held.claim().span().from()));
+        return mark == null
+                ? null
+                : new Mark(mark.claim().span().from(), mark.holder().isParked());
     }
 
     /** Commits an attempt that has been found clear, and adds its entries to the writer, as {@link Commits#commit} would. */

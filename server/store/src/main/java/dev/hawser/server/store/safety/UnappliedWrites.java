@@ -1,7 +1,7 @@
 package dev.hawser.server.store.safety;
 
-import static dev.hawser.server.store.safety.HashedQueue.NONE;
-import static dev.hawser.server.store.safety.HashedQueue.UNKNOWN;
+import static dev.hawser.server.store.tables.HashedQueue.NONE;
+import static dev.hawser.server.store.tables.HashedQueue.UNKNOWN;
 
 import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.kernel.keys.Key;
@@ -14,6 +14,9 @@ import dev.hawser.server.shares.ObjectEditor;
 import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.ShareView;
+import dev.hawser.server.store.tables.PendingWrites;
+import dev.hawser.server.store.tables.RecentWrites;
+import dev.hawser.server.store.tables.SizeBounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

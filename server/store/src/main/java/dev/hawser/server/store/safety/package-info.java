@@ -16,7 +16,8 @@
  *   <li>{@link dev.hawser.server.store.safety.Moves} says which shares the group serves, and how one leaves or arrives.
  * </ol>
  *
- * <p>The other classes hold the state that these work on, and bound what an attempt may cost.
+ * <p>The other classes hold the state that these work on, and bound what an attempt may cost. Those whose names begin with {@code Offline}
+ * change that state only in a recovery. The leader's tables are in {@code store.tables}, and its checks of types in {@code store.types}.
  */
 @NullMarked
 package dev.hawser.server.store.safety;

@@ -1,7 +1,7 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
-import static dev.hawser.server.store.safety.HashedQueue.NONE;
-import static dev.hawser.server.store.safety.HashedQueue.UNKNOWN;
+import static dev.hawser.server.store.tables.HashedQueue.NONE;
+import static dev.hawser.server.store.tables.HashedQueue.UNKNOWN;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.keys.Key;
@@ -13,10 +13,10 @@ import dev.hawser.server.store.log.Growth;
 import java.util.Arrays;
 
 /**
- * The writes that a leader has decided on, and that the {@link LaggingShares} may still lack. A key without a row here is thus the same in the
+ * The writes that a leader has decided on, and that the lagging shares may still lack. A key without a row here is thus the same in the
  * lagging share, in the applied state and in the decided one. Each row has either the array in which its write arrived, or a {@link Change}.
  */
-final class PendingWrites {
+public final class PendingWrites {
     /** Marks a row before which its key may have others that could not be found. */
     private static final int UNKNOWN_GROWTH = Integer.MAX_VALUE;
 
@@ -26,7 +26,7 @@ final class PendingWrites {
     private static final int KEY_START_AND_END = 2;
     private static final int START_AND_GAP = 3;
 
-    final HashedQueue rows = new HashedQueue();
+    public final HashedQueue rows = new HashedQueue();
 
     private final RecentWrites recent;
 
@@ -34,18 +34,18 @@ final class PendingWrites {
     private long rowsAfter;
 
     /** Whoever adds a row must note it in the recent writes, before the next search. */
-    PendingWrites(RecentWrites recent) {
+    public PendingWrites(RecentWrites recent) {
         this.recent = recent;
     }
 
     /** Drops the rows below one, and takes a time that all the others have been noted after. */
-    void dropBelow(long row, long othersAfter) {
+    public void dropBelow(long row, long othersAfter) {
         rows.dropBelow(row);
         rowsAfter = othersAfter;
     }
 
     /** Adds a write of a plain attempt, and returns its row. */
-    long add(int share, PlainAttempts attempts, int attempt, int write, long time) {
+    public long add(int share, PlainAttempts attempts, int attempt, int write, long time) {
         byte[] array = attempts.array(attempt);
         int start = attempts.writeStart(write);
         int keyEnd = attempts.keyEnd(write);
@@ -56,7 +56,7 @@ final class PendingWrites {
         return row;
     }
 
-    long add(int share, Change change, long time) {
+    public long add(int share, Change change, long time) {
         long earlier = find(share, change.key(), rows.end());
         long row = add(share, change.key().hashCode(), change, 0, earlier, time);
         setGrowth(row, share, Growth.bytesOf(change), earlier, isPartial(change));
@@ -78,12 +78,12 @@ final class PendingWrites {
     }
 
     /** Returns the key's last row below the given one, or else {@link HashedQueue#NONE} or {@link HashedQueue#UNKNOWN}. */
-    long find(int share, Key key, long below) {
+    public long find(int share, Key key, long below) {
         return find(share, key.hashCode(), key.bytes(), 0, key.length(), below);
     }
 
     /** Does the same among all rows, for the key of an item. */
-    long find(int share, PlainAttempts attempts, int attempt, int item) {
+    public long find(int share, PlainAttempts attempts, int attempt, int item) {
         return find(
                 share,
                 attempts.hash(item),
@@ -112,25 +112,25 @@ final class PendingWrites {
     }
 
     /** Returns the row of the same key before one that has been found, or {@link HashedQueue#NONE}. */
-    long before(long row) {
+    public long before(long row) {
         long earlier = row - (int) rows.get(row, START_AND_GAP);
         return earlier < row && rows.has(earlier) ? earlier : NONE;
     }
 
-    long time(long row) {
+    public long time(long row) {
         return rows.get(row, TIME);
     }
 
-    int share(long row) {
+    public int share(long row) {
         return first(rows.get(row, SHARE_AND_GROWTH));
     }
 
     /** Returns how much this write and the pending ones before it may have grown the object. */
-    int growth(long row) {
+    public int growth(long row) {
         return (int) rows.get(row, SHARE_AND_GROWTH);
     }
 
-    Change change(long row) {
+    public Change change(long row) {
         if (!(rows.attachment(row) instanceof byte[] array)) {
             return (Change) rows.attachment(row);
         }
@@ -142,18 +142,18 @@ final class PendingWrites {
     }
 
     /** Replaces a row's write by a put of the object that it has led to, which exceeds its share's largest by so much. */
-    void settle(long row, Change.Put put, long excessBytes) {
+    public void settle(long row, Change.Put put, long excessBytes) {
         rows.attach(row, put);
         setGrowth(row, share(row), Math.max(0, excessBytes), NONE, false);
     }
 
     /** Lets go of the write of a row that has been applied or superseded. A merge that reaches it starts from the applied object. */
-    void release(long row) {
+    public void release(long row) {
         rows.attach(row, new Change.Patch(change(row).key(), Fields.NONE));
         rows.set(row, START_AND_GAP, 0);
     }
 
-    static boolean isPartial(Change change) {
+    public static boolean isPartial(Change change) {
         return change instanceof Change.Patch || change instanceof Change.Add;
     }
 

@@ -1,4 +1,4 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
 import java.util.Arrays;
 
@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Shows with one look into memory that a key has not been written since some time. A bucket has its last three writes with their hashes, and
  * the latest time of all before them. So it can only err towards a closer look, and seldom does even for a snapshot that is a second old.
  */
-final class RecentWrites {
+public final class RecentWrites {
     private static final int BUCKET = 4;
     private static final int MAX_CELLS = BUCKET << 17;
 
@@ -26,22 +26,22 @@ final class RecentWrites {
     private long periodStart;
     private int writesInPeriod;
 
-    static int hashOf(int share, int keyHash) {
+    public static int hashOf(int share, int keyHash) {
         return keyHash + share * 0x9E3779B9;
     }
 
     /** Notes that any key may have been written up to the time. */
-    void addAll(long time) {
+    public void addAll(long time) {
         unknownThrough = Math.max(unknownThrough, time);
     }
 
     /** Returns a time after which it has been told of every write. */
-    long unknownThrough() {
+    public long unknownThrough() {
         return unknownThrough;
     }
 
     /** Returns a time that no write of a key with the hash lies above. */
-    long timeOf(int hash) {
+    public long timeOf(int hash) {
         long[] all = cells;
         int first = bucketOf(hash);
         long tag = tagOf(hash);
@@ -51,7 +51,7 @@ final class RecentWrites {
         return Math.max(unknownThrough, base + (cell >>> TAG_BITS));
     }
 
-    void add(int hash, long time) {
+    public void add(int hash, long time) {
         if (time - base > MAX_OFFSET) {
             startAt(time);
         }
@@ -73,13 +73,13 @@ final class RecentWrites {
     }
 
     /** Reads from the memory that a look-up will need. */
-    long load(int hash) {
+    public long load(int hash) {
         int first = bucketOf(hash);
         return cells[first] + cells[first + BUCKET - 1];
     }
 
     /** Makes room for the rate of writes up to this time. A quiet group thus takes next to no memory. */
-    void fitRate(long now) {
+    public void fitRate(long now) {
         if (now - periodStart >= PERIOD_MICROS) {
             periodStart = now;
             writesInPeriod = 0;

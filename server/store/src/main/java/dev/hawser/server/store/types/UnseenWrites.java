@@ -1,7 +1,6 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.types;
 
 import dev.hawser.kernel.commit.Attempt;
-import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
@@ -15,7 +14,6 @@ import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.KeyForm;
 import dev.hawser.kernel.values.LostTypes;
 import dev.hawser.kernel.values.Narrowing;
-import dev.hawser.server.store.claims.ClaimTable;
 import dev.hawser.server.store.log.Obstacle;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * in the other's snapshot, the other's client has refused. If not, it has been written since or is still prepared, and both are found here.
  * Keys that the snapshot has are no obstacle, so a map that has two types from an earlier release can be restored.
  */
-final class UnseenWrites {
+public final class UnseenWrites {
     private static final int SLOTS = 1 << 15;
     private static final int FIRST_KEYS = 8;
 
@@ -48,7 +46,7 @@ final class UnseenWrites {
     /** By the hash of a collection, a key that it has had. While that is there, it spares a search in the order of the keys. */
     private final @Nullable Key[] witnesses = new Key[1 << 10];
 
-    private final DecidedState decided;
+    private final DecidedWrites decided;
 
     /** The writes up to this time may be missing from the used kinds. */
     private long unnotedThrough;
@@ -58,14 +56,15 @@ final class UnseenWrites {
 
     private record InShare(int share, Key prefix) {}
 
-    UnseenWrites(DecidedState decided) {
+    /** Takes the group's last time before the term, and the attempts that were prepared then. */
+    public UnseenWrites(DecidedWrites decided, long last, List<Attempt> prepared) {
         this.decided = decided;
-        unnotedThrough = decided.last;
+        unnotedThrough = last;
         for (CollectionKind kind : CollectionKind.values()) {
             kind.withOtherKeys().forEach(rival -> rivalKinds[kind.code()] |= 1 << rival.code());
         }
-        for (Prepared prepared : decided.undecided.all()) {
-            for (Part part : prepared.attempt().parts()) {
+        for (Attempt attempt : prepared) {
+            for (Part part : attempt.parts()) {
                 part.writes()
                         .forEach(write -> mayMeetOtherKeyType(
                                 part.share(),
@@ -78,13 +77,13 @@ final class UnseenWrites {
     }
 
     /** Notes that a share arrives, whose keys were written up to the time. */
-    void noteArrival(long time) {
+    public void noteArrival(long time) {
         unnotedThrough = Math.max(unnotedThrough, time);
         hadRivals.clear();
     }
 
     /** Notes a key that is to be written. Returns false only if no key of another type has been written or prepared since the snapshot. */
-    boolean mayMeetOtherKeyType(int share, byte[] key, int from, int to, long snapshot) {
+    public boolean mayMeetOtherKeyType(int share, byte[] key, int from, int to, long snapshot) {
         int hash = 0;
         int end = from;
         for (; end < to && (key[end] & 0xFF) >= ' '; end++) {
@@ -111,8 +110,7 @@ final class UnseenWrites {
                 unused -> collection.rangesOfOtherTypes().stream().anyMatch(other -> hasAny(share, other)));
     }
 
-    @Nullable
-    Obstacle obstacleTo(Attempt attempt) {
+    public @Nullable Obstacle obstacleTo(Attempt attempt) {
         for (Part part : attempt.parts()) {
             Key extended = UnknownFields.firstRemovedBy(part, attempt.snapshot(), decided);
             if (extended != null) {
@@ -193,7 +191,7 @@ final class UnseenWrites {
         return collection == null ? Set.of() : byPrefix.getOrDefault(collection.prefix(), Set.of());
     }
 
-    boolean mayNarrow(int share, Write write, Set<String> floats, long snapshot) {
+    public boolean mayNarrow(int share, Write write, Set<String> floats, long snapshot) {
         // A client sends a plain patch only for an object that it has read.
         boolean isBlindPatch = write.isPatch() && !(write instanceof Change);
         byte[] fields = write.carriedFields();
@@ -240,35 +238,24 @@ final class UnseenWrites {
         if (misfit != null) {
             return Obstacle.lasting(Denial.Reason.CONFLICT, share, misfit);
         }
-        ClaimTable.Held<Prepared> mark = decided.undecided
-                .marks()
-                .find(
-                        new Claim(share, range, Claim.Mode.READ),
-                        held -> held.claim().mode() != Claim.Mode.READ
-                                && !form.admits(held.claim().span().from()));
-        return mark == null
-                ? null
-                : waitFor(mark.holder(), share, mark.claim().span().from());
+        DecidedWrites.Mark mark = decided.writeMarkIn(share, range, key -> !form.admits(key));
+        return mark == null ? null : waitFor(mark, share, mark.key());
     }
 
-    private static Obstacle waitFor(Prepared rival, int share, Key key) {
+    private static Obstacle waitFor(DecidedWrites.Mark rival, int share, Key key) {
         return rival.isParked() ? Obstacle.lasting(Denial.Reason.IN_DOUBT, share, key) : Obstacle.passing(share, key);
     }
 
     private @Nullable Obstacle otherKeyTypeIn(int share, CollectionKey collection, Key key, long snapshot) {
         for (KeyRange other : collection.rangesOfOtherTypes()) {
-            ClaimTable.Held<Prepared> mark = decided.undecided
-                    .marks()
-                    .find(
-                            new Claim(share, other, Claim.Mode.READ),
-                            held -> held.claim().mode() != Claim.Mode.READ);
+            DecidedWrites.Mark mark = decided.writeMarkIn(share, other, any -> true);
             boolean isFilled = decided.writtenAfter(share, other, snapshot) != null && hasAny(share, other);
             if ((mark == null && !isFilled) || hasAny(share, collection.range())) {
                 continue;
             } else if (mark == null || isFilled) {
                 return Obstacle.lasting(Denial.Reason.CONFLICT, share, key);
             }
-            return waitFor(mark.holder(), share, key);
+            return waitFor(mark, share, key);
         }
         return null;
     }

@@ -1,4 +1,4 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.types;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Part;
@@ -31,7 +31,7 @@ final class UnknownFields {
     private UnknownFields() {}
 
     /** Returns a key at which the part would remove what its program does not know, or null. */
-    static @Nullable Key firstRemovedBy(Part part, long snapshot, DecidedState decided) {
+    static @Nullable Key firstRemovedBy(Part part, long snapshot, DecidedWrites decided) {
         Map<Key, byte[]> trees = new HashMap<>();
         for (Guard guard : part.guards()) {
             if (guard instanceof Guard.OnlyKnownFields known) {

@@ -1,4 +1,4 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

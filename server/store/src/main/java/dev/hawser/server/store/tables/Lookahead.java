@@ -1,4 +1,4 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Part;
@@ -6,20 +6,23 @@ import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.server.peers.PlainAttempts;
+import dev.hawser.server.shares.SharePrefetcher;
+import dev.hawser.server.store.ledger.Ledger;
 import dev.hawser.server.store.log.Command;
 import java.util.Iterator;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Prefetches what the commands that are about to be decided will look at. It only reads, so no rule of the protocol rests on it. */
-final class Lookahead {
+public final class Lookahead {
     private static final int MAX_ITEMS = 48;
     private static final int MAX_KEYS = 512;
 
     private static final long ALWAYS = -1;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final GroupState state;
+    private final Ledger ledger;
+    private final SharePrefetcher prefetcher;
     private final RecentWrites recent;
     private final PendingWrites pending;
     private final PendingIds ids;
@@ -35,15 +38,17 @@ final class Lookahead {
     @SuppressWarnings("UnusedVariable")
     private long loaded;
 
-    Lookahead(GroupState state, RecentWrites recent, PendingWrites pending, PendingIds ids) {
+    public Lookahead(
+            Ledger ledger, SharePrefetcher prefetcher, RecentWrites recent, PendingWrites pending, PendingIds ids) {
         this.pending = pending;
         this.ids = ids;
-        this.state = state;
+        this.ledger = ledger;
+        this.prefetcher = prefetcher;
         this.recent = recent;
     }
 
     /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
-    <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
+    public <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
         int count = 0;
         for (Iterator<T> next = items.iterator(); next.hasNext() && count < MAX_ITEMS; count++) {
             if (commandOf.apply(next.next()) instanceof Command.Validate validate) {
@@ -55,9 +60,9 @@ final class Lookahead {
         return count;
     }
 
-    void prefetch(PlainAttempts attempts) {
+    public void prefetch(PlainAttempts attempts) {
         for (int attempt = 0; attempt < attempts.size(); attempt++) {
-            state.ledger.prefetch(attempts.origin(attempt));
+            ledger.prefetch(attempts.origin(attempt));
             loaded += ids.load(attempts.origin(attempt), attempts.birth(attempt));
         }
         for (int attempt = 0; attempt < attempts.size(); attempt++) {
@@ -83,21 +88,21 @@ final class Lookahead {
             sum += recent.load(slots[i]) + pending.rows.load(slots[i]);
         }
         for (int i = 0; i < keyCount; i++) {
-            if (state.prefetcher.isFull()) {
-                state.prefetcher.run();
+            if (prefetcher.isFull()) {
+                prefetcher.run();
             }
             if (snapshots[i] == ALWAYS || (snapshots[i] != NEVER && recent.timeOf(slots[i]) > snapshots[i])) {
-                state.prefetcher.add(shares[i], hashes[i]);
+                prefetcher.add(shares[i], hashes[i]);
             }
         }
         loaded += sum;
         keyCount = 0;
-        state.prefetcher.run();
+        prefetcher.run();
     }
 
     /** A put or a patch is decided without its object. */
     private void add(Attempt attempt) {
-        state.ledger.prefetch(attempt.id().origin());
+        ledger.prefetch(attempt.id().origin());
 
         if (attempt.parts() instanceof PlainParts parts) {
             for (int part = 0; part < parts.size(); part++) {

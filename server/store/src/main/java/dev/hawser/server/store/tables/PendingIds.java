@@ -1,18 +1,18 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
 import dev.hawser.kernel.keys.KeyHash;
 
 /** The ids on which a leader has decided something that its log has not yet applied. */
-final class PendingIds {
+public final class PendingIds {
     private static final int OWNER = 0;
     private static final int ORIGIN = 1;
     private static final int BIRTH = 2;
     private static final int NUMBER = 3;
 
-    final HashedQueue rows = new HashedQueue();
+    public final HashedQueue rows = new HashedQueue();
 
     /** Notes that the decision may bear on the votes of the id's attempts up to this number. */
-    void add(long owner, long origin, long birth, int number) {
+    public void add(long owner, long origin, long birth, int number) {
         long row = rows.add(hashOf(origin, birth), null);
         rows.set(row, OWNER, owner);
         rows.set(row, ORIGIN, origin);
@@ -20,7 +20,7 @@ final class PendingIds {
         rows.set(row, NUMBER, number);
     }
 
-    boolean mayBearOn(long owner, long origin, long birth, int number) {
+    public boolean mayBearOn(long owner, long origin, long birth, int number) {
         int steps = 0;
         for (long row = rows.newest(hashOf(origin, birth)); row != HashedQueue.NONE; row = rows.before(row)) {
             boolean isSame =
@@ -32,7 +32,7 @@ final class PendingIds {
         return false;
     }
 
-    long load(long origin, long birth) {
+    public long load(long origin, long birth) {
         return rows.load(hashOf(origin, birth));
     }
 

@@ -1,4 +1,4 @@
-package dev.hawser.server.store.safety;
+package dev.hawser.server.store.tables;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  * A queue of rows that can also be found by their hashes. Rows are numbered for ever upwards, and each names the one before it in its
  * bucket. A search ends at a row that has been dropped, so dropping touches nothing, and a row is no object.
  */
-final class HashedQueue {
-    static final long NONE = -1;
+public final class HashedQueue {
+    public static final long NONE = -1;
 
     /** What a search gives if a sender has made its bucket too long, by choosing things that hash alike. */
-    static final long UNKNOWN = -2;
+    public static final long UNKNOWN = -2;
 
-    static final int MAX_STEPS = 32;
-    static final int COLUMNS = 4;
+    public static final int MAX_STEPS = 32;
+    public static final int COLUMNS = 4;
 
     private static final int HASH = COLUMNS;
     private static final int EARLIER = COLUMNS + 1;
@@ -32,12 +32,12 @@ final class HashedQueue {
     private int sparseDrops;
 
     /** Returns the number that the next row will get. */
-    long end() {
+    public long end() {
         return end;
     }
 
     /** Adds a row, all of whose columns must then be set. */
-    long add(int hash, @Nullable Object attachment) {
+    public long add(int hash, @Nullable Object attachment) {
         if (end - first == attachments.length) {
             resize(2 * attachments.length);
         }
@@ -48,47 +48,47 @@ final class HashedQueue {
     }
 
     /** Reads from the memory that a search will need. */
-    long load(int hash) {
+    public long load(int hash) {
         return buckets[hash & (buckets.length - 1)];
     }
 
     /** Returns the newest row of the hash's bucket, or {@link #NONE}. */
-    long newest(int hash) {
+    public long newest(int hash) {
         long row = load(hash);
         return row < first ? NONE : row;
     }
 
     /** Returns the row before this one in its bucket, or {@link #NONE}. */
-    long before(long row) {
+    public long before(long row) {
         long earlier = get(row, EARLIER);
         return earlier < first ? NONE : earlier;
     }
 
-    int hash(long row) {
+    public int hash(long row) {
         return (int) get(row, HASH);
     }
 
-    long get(long row, int column) {
+    public long get(long row, int column) {
         return cells[WIDTH * placeOf(row) + column];
     }
 
-    void set(long row, int column, long value) {
+    public void set(long row, int column, long value) {
         cells[WIDTH * placeOf(row) + column] = value;
     }
 
-    Object attachment(long row) {
+    public Object attachment(long row) {
         return Objects.requireNonNull(attachments[placeOf(row)]);
     }
 
-    void attach(long row, Object attachment) {
+    public void attach(long row, Object attachment) {
         attachments[placeOf(row)] = attachment;
     }
 
-    boolean has(long row) {
+    public boolean has(long row) {
         return row >= first;
     }
 
-    void dropBelow(long row) {
+    public void dropBelow(long row) {
         sparseDrops = 4 * (end - first) < attachments.length ? sparseDrops + 1 : 0;
         while (first < row) {
             attachments[placeOf(first++)] = null;
