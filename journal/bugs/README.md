@@ -433,6 +433,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A server's pause stalls the move of a share](a-pause-stalls-a-move.md) | seed 1000700118 | hang | fixed |
 | [In an unopened share, a Java body that drew a fresh key never committed](a-put-under-a-fresh-key-never-commits-unopened.md) | a tester | hang | fixed |
+| [A reader of all shares changed gateways, and its view stood still for 37 s](a-reader-of-all-shares-stands-still.md) | none | hang | open, without a test |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |
 | [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
 | [A share that has left for a group which a forced directory has lost is stuck](a-share-that-left-for-a-lost-group-is-stuck.md) | none | hang | fixed |

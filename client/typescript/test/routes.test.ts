@@ -261,6 +261,19 @@ test('a frozen gateway is left within a second', async () => {
   expect(connection.state).toBe('connected');
 });
 
+test('a process that is dear to move waits out a short silence, but not a frozen gateway', async () => {
+  const { connection, first, present, frozen, links } = await start();
+  const dearToMove = new Writer().byte(255).bytes(Uint8Array.of(1, 1, 1));
+  first.say(dearToMove.byte(FALLBACKS).list(HOSTS, (out, host) => out.string(host)));
+  frozen.add(first.host);
+  await pass(950);
+  expect(links.length).toBe(1);
+
+  await pass(200);
+  expect(present()).not.toBe(first.host);
+  expect(connection.state).toBe('connected');
+});
+
 test('a share that no gateway reaches moves nobody', async () => {
   const { links, first, present, lacking } = await start();
   HOSTS.forEach((host) => lacking.add(host));

@@ -47,7 +47,7 @@ All but the last together, and with what else changed meanwhile, two such runs o
 | Several lanes for one process | Its frames must come from one, and attempts are only 45% of the lane under `moves`. A gateway with 8 cores already has its hub on another thread |
 | Only tails, for shares that nobody downloads | It saves 0.2 cores on each of the two gateways with a reader of all shares. But to get a base back, the hub now drops the tail, which stops every view that has the share. Filters need bases too |
 | Making all frames of a slot, then encrypting all, then sending all | No gain showed through the noise |
-| [A reader of all shares never moves](what-a-lane-pays-for/readers-stay.patch) | Each of the two starts anywhere, and is soon referred to a gateway whose range has no processes. That copies 700 MB, and three or four gateways hold everything for a minute. But if it stays, it displaces its neighbours for good: in `AffinityTest` the median gateway held 70 shares, where the limit is 60 |
+| [A reader of all shares never moves](what-a-lane-pays-for/readers-stay.patch) | Each of the two starts anywhere, and is soon referred to a gateway whose range has no processes. That copies 700 MB, and three or four gateways hold everything for a minute. But if it stays, it displaces its neighbours for good: in `AffinityTest` the median gateway held 70 shares, where the limit is 60. After [a long stall](../../bugs/a-reader-of-all-shares-stands-still.md) we accepted that cost for processes with over 256 MB, which that model does not know |
 
 ## Do gateways cause the stalls?
 

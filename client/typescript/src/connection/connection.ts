@@ -503,6 +503,7 @@ export class Connection {
       this.#chooser.onReferral(message, session);
     } else if (message.kind === 'fallbacks') {
       this.#addresses.rank(message.gateways, session.url);
+      this.#chooser.isDearToMove = message.dearToMove ?? false;
     } else if (message.kind === 'pulse') {
       this.#closeFormer();
       this.probes.onAnswered(message.probe, (message.heldMicros ?? 0) / 1000);

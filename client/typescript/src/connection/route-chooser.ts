@@ -13,6 +13,8 @@ const LONGEST_HOP_TICKS = 120;
 const HOP_GROWTH = 3;
 const REFERRAL_REST_TICKS = 240;
 const FREE_REFERRALS = 3;
+/** A process whose shares another gateway would take long to copy waits out a silence of so long. */
+const DEAR_LOOK_AROUND_MS = 1000;
 /** A gateway's stop must not be held up, so only so many of a candidate's pulses are let pass for an answer. */
 const MOST_PULSES_AFTER_NOTICE = 4;
 /** So many ids leave a hello room for any usual token. */
@@ -89,6 +91,8 @@ interface Search {
  * candidate session at another gateway, and switches once that has shown that it would do better. Until then the present session goes on.
  */
 export class RouteChooser {
+  /** Whether the gateway has said that another would take many seconds to copy the shares. */
+  isDearToMove = false;
   readonly #searches = new Map<Reason, Search>();
   #answerTimer: ReturnType<typeof setTimeout> | undefined;
   #silenceTimer: ReturnType<typeof setTimeout> | undefined;
@@ -201,7 +205,10 @@ export class RouteChooser {
     clearTimeout(this.#silenceTimer);
     this.#silenceTimer = setTimeout(
       () => (this.#silenceTimer = setTimeout(lookAround)),
-      Math.max(leastMs, present.heardAtMs + LOOK_AROUND_MS - performance.now()),
+      Math.max(
+        leastMs,
+        present.heardAtMs + (this.isDearToMove ? DEAR_LOOK_AROUND_MS : LOOK_AROUND_MS) - performance.now(),
+      ),
     );
   }
 

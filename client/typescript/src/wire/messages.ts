@@ -503,7 +503,7 @@ export type ToProcess =
   | { kind: 'groups'; shares: number[]; groups: number[] }
   | { kind: 'askReceipt' }
   | { kind: 'fragment'; data: Uint8Array }
-  | { kind: 'fallbacks'; gateways: string[] }
+  | { kind: 'fallbacks'; gateways: string[]; dearToMove?: boolean }
   | { kind: 'located'; request: number; share: number; group: number; leader: number }
   | { kind: 'done'; request: number }
   | { kind: 'deleted'; shares: number[]; through?: number }
@@ -584,7 +584,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 27:
       return { kind: 'fragment', data: input.bytes() };
     case 30:
-      return { kind: 'fallbacks', gateways: input.list((input) => input.string()) };
+      return { kind: 'fallbacks', gateways: input.list((input) => input.string()), dearToMove: optionals.get(optional, 1, (input) => input.oneOf([false, true])) };
     case 31:
       return { kind: 'located', request: input.varint(), share: input.varint(), group: input.varint(), leader: input.varint() };
     case 32:

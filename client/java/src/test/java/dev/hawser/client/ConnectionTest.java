@@ -266,6 +266,21 @@ class ConnectionTest extends ClientStory {
     }
 
     @Test
+    void aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway() {
+        loop.passMillis(2_000);
+        String present = gateway.dialled.get(0);
+        gateway.send(new ToProcess.Fallbacks(List.of("a:1", "b:1"), true));
+        gateway.frozen.add(present);
+        var call = rewriteSlot("!");
+        loop.passMillis(900);
+        assertThat(gateway.dialled).containsExactly(present);
+
+        loop.passMillis(250);
+        commit(submitted(), 101);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
     void aSecondFrozenGatewayDoesNotMakeTheProcessRefuseCommits() {
         client.close();
         gateway.dialled.clear();

@@ -482,6 +482,7 @@ public final class Connection {
             farSide.setGateways(addresses().mayLeadTo(named.gateways(), from.address()));
         } else if (message instanceof ToProcess.Fallbacks fallbacks) {
             addresses().rank(fallbacks.gateways(), from.address());
+            moves.isDearToMove = fallbacks.dearToMove();
         } else if (message instanceof ToProcess.Gateways gateways) {
             onGateways(from, gateways.addresses());
         } else if (message instanceof ToProcess.Bookmarks brought) {

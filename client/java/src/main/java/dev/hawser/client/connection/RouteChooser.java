@@ -71,6 +71,9 @@ final class RouteChooser {
 
     /** What outlasts a session, and keeps a process from moving too often. */
     static final class Memory {
+        /** See {@link ToProcess.Fallbacks#dearToMove}. */
+        boolean isDearToMove;
+
         private long trustsUntilMicros = Long.MIN_VALUE;
         private long declinesUntilMicros = Long.MIN_VALUE;
         private int freeReferrals;
@@ -284,8 +287,11 @@ final class RouteChooser {
 
     /** The probe gets its time too, since a process that was itself paused has heard nothing because it asked nothing. */
     private long suspectAtMicros(long askedAtMicros) {
+        long silenceMicros = memory.isDearToMove
+                ? tuning.silence().dearLookAroundMicros()
+                : tuning.silence().lookAroundMicros();
         return Math.max(
-                        heardAtMicros + tuning.silence().lookAroundMicros(),
+                        heardAtMicros + silenceMicros,
                         askedAtMicros + tuning.silence().lookAroundMicros() / 2)
                 + 2 * connection.probes().roundTripMicros()
                 // A frame that comes in pieces shows a slow link, which has longer gaps.

@@ -8,7 +8,7 @@ package dev.hawser.kernel.runtime;
  *
  * <pre>
  *   0.4 s   a leader that has not announced itself is doubted. If all groups are silent, the gateway suspects itself
- *   0.4 s   a process asks other gateways
+ *   0.4 s   a process asks other gateways, or after 1 s if its shares are very large
  *   0.8 s   messages to a server go by way of a third
  *   1.0 s   a connection between servers is made anew, and a leader is doubted whatever it announces
  *   1.5 s   a server is down, and a gateway that hears no group sends its processes away. A process gives up its link
@@ -104,6 +104,11 @@ public record Silence(long tickMicros, long probeMicros) {
     /** Returns when a process that has had no packet at all asks other gateways. */
     public long lookAroundMicros() {
         return probeMicros * 3 / 2;
+    }
+
+    /** Returns the same for a process whose shares another gateway would take long to copy. */
+    public long dearLookAroundMicros() {
+        return 4 * probeMicros;
     }
 
     /** Returns when a process on a fast network gives up its link. */

@@ -247,9 +247,18 @@ public sealed interface ToProcess extends Message {
         }
     }
 
-    /** Gives the order in which to try the gateways if this session is lost. The first ones hold some of the process's shares already. */
+    /**
+     * Gives the order in which to try the gateways if this session is lost. The first ones hold some of the process's shares already.
+     *
+     * @param dearToMove whether another gateway would take many seconds to copy the shares, so that a short silence is better waited out
+     */
     @Kind(30)
-    record Fallbacks(List<String> gateways) implements ToProcess {}
+    record Fallbacks(
+            List<String> gateways, @OptionalField(1) boolean dearToMove) implements ToProcess {
+        public Fallbacks(List<String> gateways) {
+            this(gateways, false);
+        }
+    }
 
     /**
      * Names the gateways that this one is not in touch with, while it cannot serve the session in full. It could reach a leader by way of

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A directory in a map. */
 final class ScriptedCatalog implements Catalog {
+    List<String> gateways = List.of();
     int clusterVersion = Versions.CLUSTER.newest();
 
     static final long CLUSTER = 42;
@@ -168,7 +169,7 @@ final class ScriptedCatalog implements Catalog {
 
     @Override
     public List<String> gateways() {
-        return List.of();
+        return gateways;
     }
 
     @Override

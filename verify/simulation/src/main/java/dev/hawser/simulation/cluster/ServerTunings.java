@@ -98,8 +98,11 @@ final class ServerTunings {
         return usual.withLimits((int) dice.scaled(1, 1_000), (int) dice.scaled(1, 10_000), (int) dice.scaled(1, 10_000))
                 .withBeat(dice.scaled(Micros.ofMillis(2), Micros.ofSeconds(10)))
                 .withTail(anyTime(dice), (int) dice.scaled(1, 1 << 24))
-                .withAffinity(
-                        new AffinitySettings(anyTime(dice), dice.between(0, 100) / 100.0, dice.oneOf(0, 1, 1_000)))
+                .withAffinity(new AffinitySettings(
+                        anyTime(dice),
+                        dice.between(0, 100) / 100.0,
+                        dice.oneOf(0, 1, 1_000),
+                        AffinitySettings.DEFAULT.dearBytes()))
                 .withTailBudget(dice.scaled(1, 1 << 30))
                 .withOldCopies(dice.scaled(1 << 10, 1 << 30))
                 .withTurns(anyTime(dice), anyTime(dice))

@@ -79,6 +79,11 @@ public final class Loads {
         return ownLoad;
     }
 
+    /** Tells whether a process's shares, which take so much of the heap, are too large for another gateway to copy in good time. */
+    public boolean isDearToMove(long bytes) {
+        return bytes > settings.dearBytes();
+    }
+
     /** Tells whether this gateway takes no processes, and refers all that it has, as it is {@linkplain Slowness slow}. */
     public synchronized boolean isSlow() {
         return slowness.isSlow();

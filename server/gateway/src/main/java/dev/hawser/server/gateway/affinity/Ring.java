@@ -123,6 +123,11 @@ public final class Ring {
                 .orElse(null);
     }
 
+    /** Tells whether this gateway has a range. A store has none while other gateways are ready. */
+    public boolean hasThisGateway() {
+        return own >= 0;
+    }
+
     /** Returns how many ranges the process is from the middle of this gateway's. Those that are furthest are the first to go. */
     public double misfit(Footprint process) {
         return own >= 0 && isLocal(process) ? distance(process.position(), own) : Double.MAX_VALUE;

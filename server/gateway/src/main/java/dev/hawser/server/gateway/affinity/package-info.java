@@ -9,7 +9,8 @@
  *
  * <p>A gateway <b>refers</b> a process that belongs elsewhere before it answers the first open, so it copies nothing in
  * vain. Later it refers a few at a time, if it is a quarter over the mean or their shares have drifted away. A process
- * moves only to an address that it was given, and once it has shares, at most once a minute.
+ * moves only to an address that it was given, and once it has shares, at most once a minute. One whose shares take over
+ * 256 MB is <b>dear to move</b>. It is referred only by a slow gateway or a store, and waits out a silence of a second.
  *
  * <p>A gateway that gets far less of the time than the others is <b>slow</b>. It refers all its processes at once, and they
  * follow even if they have just moved. A process that knows no gateway by its own address, as behind a load balancer, is

@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.frames;
 
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.hub.ShareWindow;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import java.util.ArrayList;
@@ -49,6 +50,16 @@ public final class SessionShares {
     /** Returns how many shares are open, set aside or waiting to join. */
     public int count() {
         return open.size() + aside.size() + joins.shareCount();
+    }
+
+    /** Returns about how much of the heap the hub's copies of the open shares take. */
+    public long heldBytes() {
+        long bytes = 0;
+        for (OpenShare share : open.shares()) {
+            ShareWindow window = share.tap().window();
+            bytes += window == null ? 0 : window.version().bytes();
+        }
+        return bytes;
     }
 
     public int waitingJoins() {

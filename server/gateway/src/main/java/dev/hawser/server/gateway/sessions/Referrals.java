@@ -68,6 +68,8 @@ final class Referrals {
                 session.onStay();
             } else if (session.move == null && session.canMove()) {
                 session.locate();
+                session.isDearToMove =
+                        loads.isDearToMove(session.frames.shares().heldBytes());
                 Ring ring = rings.computeIfAbsent(session.usable, loads::ring);
                 session.misfit = ring.misfit(session.footprint);
                 session.tellFallbacks(ring);
@@ -104,7 +106,8 @@ final class Referrals {
         private Footprint footprint = new Footprint(0, 0, 1);
         private int shareCount;
         private final boolean leansLeft = sessions.size() % 2 == 0;
-        private List<String> fallbacksTold = List.of();
+        private ToProcess.Fallbacks fallbacksTold = new ToProcess.Fallbacks(List.of());
+        private boolean isDearToMove;
         private double misfit;
         private boolean isNew;
         private Loads.@Nullable Move move;
@@ -200,10 +203,10 @@ final class Referrals {
         }
 
         private void tellFallbacks(Ring ring) {
-            List<String> order = ring.fallbackOrder(footprint, leansLeft);
-            if (!isIndirect && !order.equals(fallbacksTold)) {
-                fallbacksTold = order;
-                outlet.send(new ToProcess.Fallbacks(order));
+            var fallbacks = new ToProcess.Fallbacks(ring.fallbackOrder(footprint, leansLeft), isDearToMove);
+            if (!isIndirect && !fallbacks.equals(fallbacksTold)) {
+                fallbacksTold = fallbacks;
+                outlet.send(fallbacks);
             }
         }
 
@@ -223,7 +226,9 @@ final class Referrals {
         }
 
         private boolean refer(Ring ring, boolean beforeFirstShares) {
-            Loads.Move begun = loads.beginMove(ring, footprint, beforeFirstShares);
+            Loads.Move begun = isDearToMove && !loads.isSlow() && ring.hasThisGateway()
+                    ? null
+                    : loads.beginMove(ring, footprint, beforeFirstShares);
             if (begun != null) {
                 move = begun;
                 referredAtMicros = loop.nowMicros();

@@ -1,0 +1,22 @@
+# A reader of all shares changed gateways, and its view stood still for 37 s
+
+Reports: none. Harm: hang. State: open, without a test.
+
+**Found by** a run of full `peak` on 46 machines. Its leader froze in the 20th second, but that was not the cause.
+
+**How it showed.** One view stood still from about the 2nd second to the 39th, and 0.1% of all commits were seen that late.
+
+**Cause.** We infer it from the gateways' heaps, sockets and threads, as clients log no moves.
+
+1. Another reader was referred for the sake of load. Its next gateway began to copy all 400 shares, at the 32 MB/s that a busy store hands out to all together. The reader gave up after 10 s, and the copying went on for nobody. Later a second gateway began the same.
+2. The first reader's gateway lost half of a core to its host, probably for over 0.4 s on end. The reader took the first neighbour that answered, which was the one that was still copying. A frame needs all the shares, and that copy took 47 s.
+
+**Fix.** Both triggers are mended, and the long copy is not. A gateway tells a process whose shares take over 256 MB that it is dear to move. It waits out a silence of a second, and only a slow gateway or a store refers it.
+
+**Cost.** Such a process leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60.
+
+**What is left.** If its gateway is really lost, the view still stands until the next has copied everything. And while shares wait for their copies, their entries keep whole pieces of the feed alive, which nothing counts. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies.
+
+**For users.** If a process with several hundred MB of shares loses its gateway under heavy load, and the next gateway lacks those shares, its view stands still for about a second for each 30 MB.
+
+**Test.** For the triggers, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and its twin in `routes.test.ts`.
