@@ -510,7 +510,7 @@ export class Connection {
       const askedAt = this.probes.sentAt(message.probe);
       if (askedAt) this.clusterTime = { time: message.time, askedAt };
       this.#unavailable = new Set(message.unavailable);
-      this.#chooser.onPulse(session);
+      this.#chooser.onPulse(session, message);
     } else if (message.kind === 'frameEnd' || message.kind === 'progress') {
       if (session.ageTicks >= SETTLED_TICKS && this.#unavailable.size === 0) this.#addresses.forgetFailures();
     }

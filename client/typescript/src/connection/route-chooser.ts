@@ -98,6 +98,7 @@ export class RouteChooser {
   #silenceTimer: ReturnType<typeof setTimeout> | undefined;
   #ticks = 0;
   #trustsUntilTick = 0;
+  #refusedShares = 0;
   #declinesUntilTick = 0;
   #freeReferrals = 0;
   #hopTicks = FIRST_HOP_TICKS;
@@ -213,7 +214,8 @@ export class RouteChooser {
   }
 
   /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */
-  onPulse(present: Session): void {
+  onPulse(present: Session, pulse: Incoming<'pulse'>): void {
+    this.#refusedShares = pulse.refusedShares ?? 0;
     if (this.traveller.unavailableShares().size > 0) {
       const [other] = this.addresses.allBut(present.url);
       return other === undefined ? undefined : this.#onShareOutOfReach(other);
@@ -334,7 +336,7 @@ export class RouteChooser {
       if (search.sought.length > 0 && !search.sought.includes(met)) this.#seekFurther(search, candidate, met);
       else if (search.succession) this.#succeed(search, search.succession, candidate, message);
       else this.#onWelcome(search, candidate);
-    } else if (message.kind === 'pulse' && this.#isReady(search, message.unavailable.length)) {
+    } else if (message.kind === 'pulse' && this.#isReady(search, message)) {
       const succession = isAsked(search) ? this.traveller.succession() : undefined;
       if (succession) {
         search.meetingsByGateway.clear();
@@ -367,11 +369,13 @@ export class RouteChooser {
     else this.#onScouted(candidate.url);
   }
 
-  #isReady(search: Search, unavailable: number): boolean {
-    const atPresent = this.traveller.unavailableShares().size;
-    if (search.reason !== 'sharesOutOfReach') return unavailable <= atPresent;
+  #isReady(search: Search, pulse: Incoming<'pulse'>): boolean {
+    // A gateway is better if fewer of the shares take no commits there, or else if fewer cannot even be watched.
+    const moreUnavailable = pulse.unavailable.length - this.traveller.unavailableShares().size;
+    const worseBy = moreUnavailable + (pulse.refusedShares ?? 0) - this.#refusedShares || moreUnavailable;
+    if (search.reason !== 'sharesOutOfReach') return worseBy <= 0;
     // When a group comes back, the candidate may only be the first to say so.
-    search.betterPulses = unavailable < atPresent ? search.betterPulses + 1 : 0;
+    search.betterPulses = worseBy < 0 ? search.betterPulses + 1 : 0;
     return search.betterPulses > 1;
   }
 

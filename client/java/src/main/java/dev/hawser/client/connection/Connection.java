@@ -496,7 +496,7 @@ public final class Connection {
             probes.onAnswered(pulse.probe(), loop.nowMicros() - pulse.heldMicros());
             health.onPulse(pulse.unavailable());
             if (chooser != null) {
-                chooser.onPulse();
+                chooser.onPulse(pulse);
             }
             listener.onMessage(pulse);
         } else {

@@ -64,6 +64,7 @@ final class RouteChooser {
     private final Map<Reason, Search> searches = new EnumMap<>(Reason.class);
     private long heardAtMicros;
     private @Nullable Long unansweredSinceMicros;
+    private int refusedShares;
     private int ticksToHop;
     private final List<String> outOfTouch = new ArrayList<>();
     private int ticksToScout;
@@ -248,7 +249,8 @@ final class RouteChooser {
     }
 
     /** A pulse comes once a tick. By the next tick its news is old, and a group that has just come back would be asked about. */
-    void onPulse() {
+    void onPulse(ToProcess.Pulse pulse) {
+        refusedShares = pulse.refusedShares();
         if (connection.unavailableShares() == 0) {
             end(Reason.SHARES_OUT_OF_REACH);
             ticksToHop = 0;
@@ -504,11 +506,18 @@ final class RouteChooser {
 
         private boolean isReady(ToProcess.Pulse pulse) {
             if (reason != Reason.SHARES_OUT_OF_REACH) {
-                return pulse.unavailable().size() <= connection.unavailableShares();
+                return compareToPresent(pulse) <= 0;
             }
             // When a group comes back, the candidate may only be the first to say so.
-            betterPulses = pulse.unavailable().size() < connection.unavailableShares() ? betterPulses + 1 : 0;
+            betterPulses = compareToPresent(pulse) < 0 ? betterPulses + 1 : 0;
             return betterPulses > 1;
+        }
+
+        /** A gateway is better if fewer of the shares take no commits there, or else if fewer cannot even be watched. */
+        private int compareToPresent(ToProcess.Pulse pulse) {
+            int moreUnavailable = pulse.unavailable().size() - connection.unavailableShares();
+            int moreWithoutCommits = moreUnavailable + pulse.refusedShares() - refusedShares;
+            return moreWithoutCommits != 0 ? moreWithoutCommits : moreUnavailable;
         }
 
         /** The present gateway works, and to leave it now would throw away an answer that there is no time to ask for again. */

@@ -209,15 +209,17 @@ public sealed interface ToProcess extends Message {
      * @param time as in {@link Welcome}
      * @param unavailable the session's shares whose group this gateway cannot reach
      * @param heldMicros how long it has waited to share a frame's packet, which is no part of the round trip
+     * @param refusedShares how many of the session's other shares can be watched here, but take no commits for want of time keepers
      */
     @Kind(13)
     record Pulse(
             long probe,
             long time,
             List<Integer> unavailable,
-            @OptionalField(1) long heldMicros) implements ToProcess {
+            @OptionalField(1) long heldMicros,
+            @OptionalField(2) int refusedShares) implements ToProcess {
         public Pulse(long probe, long time, List<Integer> unavailable) {
-            this(probe, time, unavailable, 0);
+            this(probe, time, unavailable, 0, 0);
         }
     }
 

@@ -14,7 +14,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The servers fall into two sides, each with a group's leader and a gateway. */
 class LeasesInASplitTest {
@@ -96,9 +95,6 @@ class LeasesInASplitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-split-draws-clients-to-the-side-that-cannot-commit.md",
-            withExceptions = AssertionError.class)
     void aProcessThatReachesBothSidesCommitsOnTheLargeOne() {
         var story = new Scenario(Shape.plain(1, 3, 2).withGatewaysOnStores());
         story.connect();

@@ -95,6 +95,11 @@ public final class SessionShares {
                 .toList();
     }
 
+    /** Returns how many of the shares in reach take no commits, as their leaders lack keepers. */
+    public int countRefused() {
+        return open.countRefused(routes) + aside.countRefused(routes);
+    }
+
     /** See {@link dev.hawser.server.gateway.lane.Caller#expectCommitAt}. */
     public void want(long time) {
         open.want(routes, time);

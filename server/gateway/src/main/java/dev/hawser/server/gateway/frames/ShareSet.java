@@ -113,6 +113,16 @@ final class ShareSet {
         return Arrays.stream(shares()).filter(which).map(OpenShare::id).toList();
     }
 
+    int countRefused(Routes routes) {
+        int count = 0;
+        for (GroupProgress group : groups()) {
+            if (routes.lacksKeepers(group.group()) && !group.isUnreachable()) {
+                count += idsOf(share -> share.group() == group.group()).size();
+            }
+        }
+        return count;
+    }
+
     ToProcess.Groups placement() {
         return new ToProcess.Groups(
                 idsOf(share -> true),
