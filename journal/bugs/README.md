@@ -571,7 +571,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A small HTTP page read the history again and again](a-small-http-page-rereads-the-history.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
-| [An uneven split draws clients to the side that cannot commit](a-split-draws-clients-to-the-side-that-cannot-commit.md) | none | broken promise | open |
+| [An uneven split draws clients to the side that cannot commit](a-split-draws-clients-to-the-side-that-cannot-commit.md) | none | broken promise | fixed |
 | [An uneven split ends the lease of a holder behind mapped ports](a-split-ends-a-lease-behind-mapped-ports.md) | none | broken promise | fixed |
 | [A split of the servers ends the lease of a holder that reaches every gateway](a-split-of-the-servers-ends-a-live-holders-lease.md) | none | broken promise | fixed |
 | [A starved cluster aborts calls as conflicts, and does not refuse them](a-starved-cluster-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
@@ -622,7 +622,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With several groups, `find` fails while the directory is down](find-needs-the-directory.md) | none | broken promise | fixed |
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
-| [With several groups, nothing commits while half of the stores are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | open |
+| [With several groups, nothing commits while half of the time keepers are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | partly fixed |
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |

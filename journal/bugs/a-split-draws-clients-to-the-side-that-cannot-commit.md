@@ -1,6 +1,6 @@
 # An uneven split draws clients to the side that cannot commit
 
-Reports: none. Harm: broken promise. State: open.
+Reports: none. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the record.
 
@@ -10,8 +10,8 @@ Reports: none. Harm: broken promise. State: open.
 
 **A second bug follows the move.** Running holders that changed sides lost their leases on the large side, and were fenced. Those that began on the small side kept them. We have not traced why, and no test shows it yet. With three stores and two groups, `LeasesInASplitTest.aHolderThatChangesSidesKeepsItsLeaseOnTheSideThatItLeft` passes.
 
-**Fix.** None has been tried. To tell the client would change the protocol. To send it away would cost it the views that only the small side can serve.
+**Fix.** A leader that lacks its keepers says so, and a pulse counts the shares that take no commits for that reason. Both clients prefer the gateway at which more of their shares take commits, and among equals the one at which more can be watched.
+So a process that reaches both sides goes to the large one, if any of its shares is there, and no holder is drawn to the small one. The price is the views that only the small side can serve, also for a process that only watches. Clients of 0.5.0 choose as before.
+The lost leases were not traced, as the move that led to them no longer happens.
 
-**Test.** `LeasesInASplitTest.aProcessThatReachesBothSidesCommitsOnTheLargeOne` is expected to fail. It shows the client that stays.
-
-**For users.** While the servers are split unevenly, a client that reaches both sides may use a gateway on the smaller one, which refuses its commits even to shares whose group is well, and a holder that moves there can lose its leases on the larger side.
+**Test.** `LeasesInASplitTest.aProcessThatReachesBothSidesCommitsOnTheLargeOne`. The TypeScript client has the same rule, and no test of it.

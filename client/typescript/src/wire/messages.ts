@@ -491,7 +491,7 @@ export type ToProcess =
   | { kind: 'refused'; id: values.TxId; attempt: number; problem: Problem }
   | { kind: 'turnGranted'; id: values.TxId; turn: number; rank: bigint; limitMicros: number }
   | { kind: 'resolved'; request: number; resolution: (typeof TOPROCESS_RESOLUTIONS)[number]; time: number; attempt: number; returned: values.Returned }
-  | { kind: 'pulse'; probe: number; time: number; unavailable: number[]; heldMicros?: number }
+  | { kind: 'pulse'; probe: number; time: number; unavailable: number[]; heldMicros?: number; refusedShares?: number }
   | { kind: 'adminReply'; request: number; result: string }
   | { kind: 'gateways'; addresses: string[] }
   | { kind: 'hotKey'; share: number; key: values.Key; gateway: string; followers?: string[] }
@@ -560,7 +560,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 12:
       return { kind: 'resolved', request: input.varint(), resolution: input.oneOf(TOPROCESS_RESOLUTIONS), time: input.varint(), attempt: input.varint(), returned: values.readReturned(input) };
     case 13:
-      return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list((input) => input.varint()), heldMicros: optionals.get(optional, 1, (input) => input.varint()) };
+      return { kind: 'pulse', probe: input.varint(), time: input.varint(), unavailable: input.list((input) => input.varint()), heldMicros: optionals.get(optional, 1, (input) => input.varint()), refusedShares: optionals.get(optional, 2, (input) => input.varint()) };
     case 14:
       return { kind: 'adminReply', request: input.varint(), result: input.string() };
     case 15:

@@ -27,12 +27,22 @@ public final class LoneServer implements Mesh, Roster {
     public static final int ID = 2;
 
     private Receiver opened = (from, message) -> {};
+    private Receiver ofServers = (to, message) -> {};
     private Mailbox.Kind openedKind = Mailbox.Kind.HUB;
     private StoreSet storeSet = StoreSet.UNNAMED;
 
     public LoneServer withSoleGroup() {
         storeSet = StoreSet.first(List.of());
         return this;
+    }
+
+    public void setStoreSet(StoreSet set) {
+        storeSet = set;
+    }
+
+    /** Has the receiver take what is sent to servers as a whole, with their ids in place of a sender's. */
+    public void tapServers(Receiver receiver) {
+        ofServers = receiver;
     }
 
     public GroupContext contextOn(Loop loop) {
@@ -59,6 +69,8 @@ public final class LoneServer implements Mesh, Roster {
     public void send(Mailbox to, byte[] message) {
         if (to.kind() == openedKind) {
             opened.receive(ID, message);
+        } else if (to.kind() == Mailbox.Kind.SERVER) {
+            ofServers.receive(to.server(), message);
         }
     }
 

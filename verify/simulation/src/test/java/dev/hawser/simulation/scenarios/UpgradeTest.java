@@ -2,6 +2,15 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Outcome;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.Message;
+import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.HashSet;
+import java.util.Set;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -35,6 +44,44 @@ class UpgradeTest {
         story.recoverAndJudge();
 
         assertThat(versions(story)).hasSize(4).containsOnly(OLD + 1);
+    }
+
+    @Test
+    void theLeadersTakeTheTimeRoundsOverUnderLoadAndTimesStayInOrder() {
+        int lanesVersion = ToGroup.AskRound.FIRST_VERSION - 1;
+        var story = new Scenario(Shape.plain(3, 7, 3).withGatewaysOnStores(), 1, lanesVersion);
+        Set<Boolean> areLeaders = new HashSet<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            for (Message message : Wiretap.unpackForServer(to, parcel)) {
+                if (message instanceof ToServer.AskTime ask) {
+                    areLeaders.add(ask.asker() > ToServer.AskTime.LEADERS);
+                }
+            }
+            return true;
+        });
+        var crowd = new Writers(story, 4)
+                .repeat("work", (writer, tx) -> story.shares.forEach(share -> writer.rewrite(tx, share, "hot")));
+        SimulatedClient clerk = story.connect();
+        long earlier = 0;
+
+        for (SimulatedServer server : story.cluster.servers()) {
+            assertThat(areLeaders).doesNotContain(true);
+            restart(story, server.id(), Versions.CLUSTER);
+            story.cluster.jumpClock(server.process(), Micros.ofMillis(200));
+            for (String share : story.shares) {
+                Outcome<?> outcome = story.await(clerk.hawser()
+                        .runAsync(tx -> clerk.share(share).counter("n").add(tx, 1)));
+                assertThat(((Outcome.Committed<?>) outcome).time()).isGreaterThan(earlier);
+                earlier = ((Outcome.Committed<?>) outcome).time();
+            }
+        }
+        areLeaders.clear();
+        story.passMillis(1_500);
+        crowd.finish();
+
+        assertThat(areLeaders).containsExactly(true);
+        assertThat(story.gateway().catalog().storeSet().asked()).hasSize(5);
+        story.recoverAndJudge(clerk);
     }
 
     @Test

@@ -1,0 +1,141 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.hawser.Outcome;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.ClusterStatus;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
+import dev.hawser.server.peers.ToServer;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three groups have three stores each, one in each of three zones. */
+class KeepersTest {
+    private final Scenario story = new Scenario(Shapes.inZones(Shape.plain(3, 9, 3), 3));
+    private final SimulatedClient client = story.connect();
+    private final Operator operator = new Operator(story, client);
+    private final ClusterStatus first = operator.awaitStatus(ClusterStatus::settled);
+
+    @Test
+    void fiveAreSpreadOverTheZonesAndTheGroupsAndOnlyLeadersAskThem() {
+        Set<Integer> asking = new TreeSet<>();
+        Set<Integer> asked = new TreeSet<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            if (Wiretap.unpackForServer(to, parcel).stream().anyMatch(ToServer.AskTime.class::isInstance)) {
+                asking.add(from);
+                asked.add(to.server());
+            }
+            return true;
+        });
+
+        story.shares.forEach(this::commit);
+        story.passMillis(3_000);
+
+        assertThat(asked).hasSize(5).containsExactlyElementsOf(first.keepers());
+        assertThat(asking)
+                .containsExactlyInAnyOrderElementsOf(story.shares.stream()
+                        .map(share -> story.leaderOf(share).id())
+                        .toList());
+        for (int part = 0; part < 3; part++) {
+            int zone = part;
+            assertThat(first.keepers()).filteredOn(id -> id % 3 == zone).hasSizeBetween(1, 2);
+            assertThat(first.keepers()).filteredOn(storesOf(part + 1)::contains).hasSizeBetween(1, 2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void deadOnesAreReplacedEvenIfTheyAreTheMajority(int count) {
+        story.cluster.jumpClock(story.leaderOf("share0").process(), Micros.ofSeconds(60));
+        long earlier = commit("share0");
+        List<Integer> dead = IntStream.rangeClosed(1, count)
+                .mapToObj(group -> first.keepers().stream()
+                        .filter(storesOf(group)::contains)
+                        .findFirst()
+                        .orElseThrow())
+                .toList();
+
+        dead.forEach(id -> story.cluster.server(id).cutPower());
+        story.passMillis(4_000);
+
+        assertThat(operator.status().keepers()).hasSize(5).doesNotContainAnyElementsOf(dead);
+        assertThat(commit("share1")).isGreaterThan(earlier);
+        story.recoverAndJudge(client);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theLossOfAllStoresOfAGroupDelaysNoCommitOfAnother(int lost) {
+        String share = "share" + lost % 3;
+        Writers writers = new Writers(story, 2, () -> new Writer(story, List.of(share), story.cluster.gateways()))
+                .repeat("add", (writer, tx) -> writer.share(share).counter("n").add(tx, 1));
+        story.passMillis(500);
+        writers.resetScore();
+
+        storesOf(lost).forEach(id -> story.cluster.server(id).cutPower());
+        story.passMillis(6_000);
+        writers.finish();
+
+        assertThat(writers.longestWaitMillis()).isLessThan(15);
+    }
+
+    /** The missing keeper's group stays down, so the others can learn the time only from each other. */
+    @Test
+    void aColdStartWithoutOneServesTheOtherGroupsInOrder() {
+        story.cluster.jumpClock(story.leaderOf("share2").process(), Micros.ofSeconds(60));
+        long earlier = commit("share2");
+        int missing = first.keepers().stream()
+                .filter(storesOf(3)::contains)
+                .findFirst()
+                .orElseThrow();
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+
+        story.cluster.servers().stream()
+                .filter(server -> server.id() != missing)
+                .forEach(SimulatedServer::start);
+        story.passMillis(10_000);
+
+        assertThat(commit("share0")).isGreaterThan(earlier);
+    }
+
+    @Test
+    void anOperatorAsksForMore() {
+        assertThatThrownBy(() -> askFor(2)).hasMessageContaining("from 3 to");
+
+        askFor(7);
+        story.passMillis(200);
+
+        assertThat(operator.awaitStatus(ClusterStatus::settled).keepers()).hasSize(7);
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        story.recoverAndJudge(client);
+        assertThat(operator.awaitStatus(ClusterStatus::settled).keepers()).hasSize(7);
+    }
+
+    private void askFor(int count) {
+        story.await(client.hawser().adminAsync("keepers", Json.write(new Order.KeeperCount(count))));
+    }
+
+    private List<Integer> storesOf(int group) {
+        return new ArrayList<>(first.groups().get(group).wanted());
+    }
+
+    private long commit(String share) {
+        Outcome<?> outcome = story.await(
+                client.hawser().runAsync(tx -> client.share(share).counter("n").add(tx, 1)));
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        return ((Outcome.Committed<?>) outcome).time();
+    }
+}
