@@ -217,7 +217,8 @@ public sealed interface ToProcess extends Message {
             long time,
             List<Integer> unavailable,
             @OptionalField(1) long heldMicros,
-            @OptionalField(2) int refusedShares) implements ToProcess {
+            @OptionalField(2) int refusedShares)
+            implements ToProcess {
         public Pulse(long probe, long time, List<Integer> unavailable) {
             this(probe, time, unavailable, 0, 0);
         }

@@ -245,7 +245,12 @@ final class Session implements Caller, Fetches.Reader {
         pulsedAtMicros = services.routes().loop().nowMicros();
         List<Integer> unavailable = frames.shares().unavailable();
         lacksShares = !unavailable.isEmpty();
-        send(new ToProcess.Pulse(probe, services.routes().hub().loggedTime(), unavailable, heldMicros, frames.shares().countRefused()));
+        send(new ToProcess.Pulse(
+                probe,
+                services.routes().hub().loggedTime(),
+                unavailable,
+                heldMicros,
+                frames.shares().countRefused()));
         if (!shortcut && services.lateness().isOverworked()) {
             send(new ToProcess.HoldBack());
         }

@@ -3,18 +3,17 @@ package dev.hawser.server.store.leader;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.hawser.server.peers.KeeperRounds;
-import dev.hawser.server.peers.KeeperRounds.Asker;
-import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.runtime.ManualLoop;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.StoreSet;
 import dev.hawser.server.peers.Author;
+import dev.hawser.server.peers.KeeperRounds;
+import dev.hawser.server.peers.KeeperRounds.Asker;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.peers.ToServer;
@@ -26,6 +25,7 @@ import dev.hawser.server.store.safety.Applier;
 import dev.hawser.server.store.safety.ScriptedGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,17 +131,18 @@ class LeaderRoundsTest {
     @Test
     void aRoundTellsNothingForABatchThatWasProposedAfterIt() {
         var batch = new AtomicLong(1);
-        var rounds = new KeeperRounds(0, loop, context.courier(), context.clock(), server, Silence.SHIPPED, new Asker() {
-            @Override
-            public int oldestStoreSet() {
-                return 1;
-            }
+        var rounds =
+                new KeeperRounds(0, loop, context.courier(), context.clock(), server, Silence.SHIPPED, new Asker() {
+                    @Override
+                    public int oldestStoreSet() {
+                        return 1;
+                    }
 
-            @Override
-            public long latestBatch() {
-                return batch.get();
-            }
-        });
+                    @Override
+                    public long latestBatch() {
+                        return batch.get();
+                    }
+                });
         List<String> told = new ArrayList<>();
         Runnable answers = () -> {
             ToServer.AskTime ask = latestQuestion();
