@@ -166,8 +166,8 @@ final class ScriptedGateway implements Dialer {
                     loop.execute(() -> deliver(new ToProcess.Excerpt(List.of())));
                 } else if (message instanceof ToGateway.Probe probe && answering) {
                     lastProbe = probe.number();
-                    afterRoundTrip(() ->
-                            deliver(new ToProcess.Pulse(probe.number(), time, unavailable, 1_000 * pulseHeldMillis)));
+                    afterRoundTrip(() -> deliver(
+                            new ToProcess.Pulse(probe.number(), time, unavailable, 1_000 * pulseHeldMillis, 0)));
                     if (keepsViewFresh) {
                         loop.execute(() -> deliver(new ToProcess.FrameEnd(view, probe.number())));
                     }
