@@ -53,7 +53,8 @@ class RoundsModelTest {
 
     @Test
     void norIfARoundTellsForLaterBatches() {
-        assertThat(failsTheStory(Set.of(Rule.A_ROUND_TELLS_ONLY_FOR_EARLIER_BATCHES))).isTrue();
+        assertThat(failsTheStory(Set.of(Rule.A_ROUND_TELLS_ONLY_FOR_EARLIER_BATCHES)))
+                .isTrue();
     }
 
     private static boolean failsTheStory(Set<Rule> missing) {

@@ -164,13 +164,19 @@ class LeaderRoundsTest {
         Attempt attempt = newWrite();
         submitWithRound(attempt, 1);
         replicate();
-        ToServer.AskTime ofPredecessor = latestQuestion();
+        answerAll();
+        for (int order = 1; order <= 8; order++) {
+            leader.handle(LoneServer.ID, new ToGroup.AskRound(0, order, 0));
+            answerAll();
+        }
+        List<ToServer.AskTime> ofPredecessor = questions.stream().distinct().toList();
+        votes.clear();
         leader.stop();
         leader = lead();
         submitWithRound(attempt, 1);
-        for (int round = 0; round < 8; round++) {
+        for (ToServer.AskTime late : ofPredecessor) {
             loop.passMillis(2);
-            answer(ofPredecessor, 0, 11, 12, 13);
+            answer(late, 0, 11, 12, 13);
         }
         assertThat(votes).isEmpty();
 
