@@ -20,7 +20,9 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three groups have three stores each, one in each of three zones. */
 class KeepersTest {
@@ -109,6 +111,45 @@ class KeepersTest {
         story.passMillis(10_000);
 
         assertThat(commit("share0")).isGreaterThan(earlier);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 1", "9, 3"})
+    void oneRestartsBesideALostGroup(int keepers, int lostKeepers) {
+        assertCommitsAfterARestartBesideALostGroup(keepers, lostKeepers);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-keeper-restarts-beside-a-lost-group.md",
+            withExceptions = AssertionError.class)
+    void oneRestartsBesideALostGroupThatHadTwo() {
+        assertCommitsAfterARestartBesideALostGroup(5, 2);
+    }
+
+    private void assertCommitsAfterARestartBesideALostGroup(int count, int lostKeepers) {
+        askFor(count);
+        story.passMillis(200);
+        List<Integer> keepers = operator.awaitStatus(ClusterStatus::settled).keepers();
+        int lost = IntStream.rangeClosed(1, 3)
+                .filter(group ->
+                        storesOf(group).stream().filter(keepers::contains).count() == lostKeepers)
+                .findFirst()
+                .orElseThrow();
+        String share = "share" + lost % 3;
+        storesOf(lost).forEach(id -> story.cluster.server(id).cutPower());
+        story.passMillis(3_000);
+        long earlier = commit(share);
+
+        SimulatedServer restarted = story.cluster.server(keepers.stream()
+                .filter(id -> !storesOf(lost).contains(id))
+                .findFirst()
+                .orElseThrow());
+        restarted.cutPower();
+        restarted.start();
+        story.passMillis(20_000);
+
+        assertThat(commit(share)).isGreaterThan(earlier);
     }
 
     @Test
