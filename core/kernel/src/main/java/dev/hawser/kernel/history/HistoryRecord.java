@@ -8,7 +8,9 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Workpiece;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * from those, which nearly halves a patch. A delete with no object before says that the whole share has been deleted.
  */
 public record HistoryRecord(HistoryPosition position, Slice bytes, int stampStart, int changesStart) {
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     /** What the servers have noted of a commit. */
     public record Stamp(long timeOfDayMicros, String identity, String label) {}
 
@@ -78,7 +82,7 @@ public record HistoryRecord(HistoryPosition position, Slice bytes, int stampStar
 
     /** Ends the record that began when the writer had this size. */
     public static void finish(ByteWriter out, int start) {
-        ByteBuffer.wrap(out.array()).putInt(start, out.size() - start - Integer.BYTES);
+        INTS.set(out.array(), start, out.size() - start - Integer.BYTES);
     }
 
     /** Splits records that stand one after another, and copies nothing. */

@@ -17,8 +17,25 @@ final class KeptRecords {
     private final List<ByteWriter> blocks = new ArrayList<>();
     private ByteWriter last = new ByteWriter(0);
 
-    /** One of them, which starts with its key's length. */
-    record Kept(byte[] array, int start, int keyStart, int keyEnd, int end) {
+    /** One of them, which starts with its key's length. The two words are its key's first sixteen bytes, by which most can be sorted. */
+    record Kept(byte[] array, int start, int keyStart, int keyEnd, int end, long firstWord, long secondWord) {
+        Kept(byte[] array, int start, int keyStart, int keyEnd, int end) {
+            this(array, start, keyStart, keyEnd, end, wordAt(array, keyStart, keyEnd), wordAt(array, keyStart + Long.BYTES, keyEnd));
+        }
+
+        private static long wordAt(byte[] array, int from, int to) {
+            return from < to ? Bytes.wordAt(array, from, to - from) : 0;
+        }
+
+        int compareKey(Kept other) {
+            if (firstWord != other.firstWord) {
+                return Long.compareUnsigned(firstWord, other.firstWord);
+            }
+            return secondWord != other.secondWord
+                    ? Long.compareUnsigned(secondWord, other.secondWord)
+                    : compareKey(other.array, other.keyStart, other.keyEnd);
+        }
+
         int compareKey(byte[] key, int from, int to) {
             return Bytes.compare(array, keyStart, keyEnd, key, from, to);
         }
@@ -53,7 +70,7 @@ final class KeptRecords {
                 all.add(new Kept(in.array(), start, keyStart, keyEnd, in.position()));
             }
         }
-        all.sort((one, other) -> one.compareKey(other.array, other.keyStart, other.keyEnd));
+        all.sort(Kept::compareKey);
         return all;
     }
 }

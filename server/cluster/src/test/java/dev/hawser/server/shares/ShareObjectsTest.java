@@ -64,7 +64,7 @@ class ShareObjectsTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
     void imagesAndStretchesHaveTheBytesOfAFrozenCopy(int seed) {
         random = new SplittableRandom(seed);
-        prefix = "k".repeat(List.of(0, 130, 1000).get(seed % 3));
+        prefix = "k".repeat(List.of(0, 12, 1000).get(seed % 3));
         keyCount = seed % 2 == 0 ? 40 : 3000;
         share = ShareObjects.withLargePages();
         var twin = new ShareObjects();
