@@ -73,7 +73,7 @@ class ShareObjectsTest {
             for (int left = random.nextInt(100); left > 0; left--) {
                 Change change = randomChange(round / 25 % 3 == 2 ? 80 : 30);
                 if (seed > 6 || !(change instanceof Change.Patch patch) || patch.fields().length < 500) {
-                    long at = seed > 9 && random.nextInt(200) == 0 ? time - random.nextInt(90) : ++time;
+                    long at = seed > 9 && random.nextInt(seed == 12 ? 3 : 200) == 0 ? time - random.nextInt(90) : ++time;
                     twin.apply(change, at);
                     share.apply(change, at);
                 }
@@ -87,7 +87,7 @@ class ShareObjectsTest {
                     readers.clear();
                 }
                 case 6 -> {
-                    long through = time - random.nextInt(seed % 4 < 2 ? 500 : 5000);
+                    long through = time - random.nextInt(seed % 4 < 2 ? 100 : 5000);
                     twin.forgetDeletesThrough(through);
                     share.forgetDeletesThrough(through);
                 }
@@ -129,6 +129,18 @@ class ShareObjectsTest {
             readToEnd(() -> image.writeNext(new ByteWriter(), 3000));
         }
         assertThat(share.editor().releasedBytes()).isEqualTo(before);
+    }
+
+    @Test
+    void aCopyThatIsFrozenWhileAnImageIsReadStaysAsItWas() {
+        apply(new Change.Put(key(1), Fields.of("a", new byte[] {1})), false);
+        ShareImage image = share.beginImage();
+        image.writeNext(new ByteWriter(), 3000);
+        Runnable check = freeze();
+        readToEnd(() -> image.writeNext(new ByteWriter(), 3000));
+        apply(new Change.Put(key(1), Fields.of("a", new byte[] {2})), false);
+
+        check.run();
     }
 
     @Test

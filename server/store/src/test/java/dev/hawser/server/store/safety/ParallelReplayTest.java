@@ -46,7 +46,7 @@ class ParallelReplayTest {
                     new ParallelReplay(replayed, List.<Executor>of(thread, task -> {}, Runnable::run), windowBytes);
             for (int batch = 1; batch <= 3_000; batch++) {
                 play(replay);
-                if (batch % 1_000 == 0 || batch % 1_000 == 1) {
+                if (batch > 1_000 && random.nextInt(20) == 0) {
                     replay.catchUp();
                     expected.forEach((id, share) ->
                             assertThat(chunksOf(replayed.get(id))).containsExactlyElementsOf(chunksOf(share)));
@@ -63,8 +63,8 @@ class ParallelReplayTest {
             writeCommit(commits);
         }
         replay.commit(new Slice(commits.array(), 1, commits.size() - 1));
-        if (random.nextInt(20) == 0) {
-            long through = time - random.nextInt(300);
+        if (random.nextInt(8) == 0) {
+            long through = time - random.nextInt(random.nextBoolean() ? 5 : 300);
             replay.forgetDeletesThrough(through);
             expected.values().forEach(share -> share.forgetDeletesThrough(through));
         }
