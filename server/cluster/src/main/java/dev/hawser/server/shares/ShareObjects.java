@@ -12,7 +12,10 @@ import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
 import dev.hawser.kernel.values.SeenOffsets;
 import dev.hawser.kernel.values.TimeSpellings;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,6 +262,7 @@ public final class ShareObjects implements ShareView {
         horizon = chunk.readVarint();
         objects.seekEnd();
         byte[] array = chunk.array();
+        List<LoadedDelete> deleted = new ArrayList<>();
         while (chunk.hasMore()) {
             int keyBytes = Key.readLength(chunk);
             int keyStart = chunk.position();
@@ -269,11 +273,13 @@ public final class ShareObjects implements ShareView {
             latestTime = Math.max(latestTime, time);
             int start = chunk.readBoolean() ? chunk.skipBytes() : -1;
             int end = chunk.position();
-            if (start < 0 || end - start > Page.MAX_OBJECT_BYTES || !objects.isBeyondEnd(array, keyStart, keyEnd)) {
-                replace(
-                        Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)),
-                        time,
-                        start < 0 ? null : new Slice(array, start, end - start));
+            if (start < 0) {
+                deleted.add(new LoadedDelete(Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)), time));
+                continue;
+            }
+            loadDeletes(deleted);
+            if (end - start > Page.MAX_OBJECT_BYTES || !objects.isBeyondEnd(array, keyStart, keyEnd)) {
+                replace(Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)), time, new Slice(array, start, end - start));
                 objects.seekEnd();
                 continue;
             }
@@ -283,6 +289,19 @@ public final class ShareObjects implements ShareView {
             if (deletes.size() > 0) {
                 deletes.remove(array, keyStart, keyEnd, KeyHash.of(array, keyStart, keyEnd));
             }
+        }
+        loadDeletes(deleted);
+    }
+
+    private record LoadedDelete(Key key, long time) {}
+
+    /** Takes a run of deletes out of the list. In the order of their times they can wait in the queue, which is far cheaper than the tree. */
+    private void loadDeletes(List<LoadedDelete> deleted) {
+        if (!deleted.isEmpty()) {
+            deleted.sort(Comparator.comparingLong(LoadedDelete::time));
+            deleted.forEach(delete -> replace(delete.key, delete.time, null));
+            deleted.clear();
+            objects.seekEnd();
         }
     }
 
