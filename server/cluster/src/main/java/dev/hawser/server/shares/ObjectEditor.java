@@ -175,6 +175,11 @@ public final class ObjectEditor implements Workspace {
         return isPresent;
     }
 
+    /** Reads from the memory that a write will need. */
+    int load() {
+        return (int) caughtUpStamp + keyBytes + (page == Page.NONE ? 0 : 1);
+    }
+
     PageIndex index() {
         return byHash;
     }

@@ -36,15 +36,18 @@ final class PageIndex {
         return (int) entries[place];
     }
 
-    /** Reads from the memory that a search will need. Any thread may call it. */
-    int load(int hash) {
-        long[] table = entries;
+    /** Returns its table, for {@link #load} and {@link #guess}. Any thread may call those. */
+    long[] entries() {
+        return entries;
+    }
+
+    /** Reads from the memory that a search will need. */
+    static int load(long[] table, int hash) {
         return (int) table[homeOf(hash, table)];
     }
 
-    /** Returns the number of the page that most likely has the key, or 0. Any thread may call it. */
-    int guess(int hash) {
-        long[] table = entries;
+    /** Returns the number of the page that most likely has the key, or 0. */
+    static int guess(long[] table, int hash) {
         int place = search(table, homeOf(hash, table), hash);
         return place < 0 ? 0 : (int) table[place];
     }

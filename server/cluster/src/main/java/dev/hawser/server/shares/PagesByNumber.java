@@ -37,9 +37,13 @@ final class PagesByNumber {
         return blocks[known >>> BLOCK_BITS][known & (BLOCK_SIZE - 1)];
     }
 
+    /** Returns what {@link #guess} needs. */
+    byte[][][] blocks() {
+        return blocks;
+    }
+
     /** Returns the page, or else some other. Any thread may call it. */
-    byte[] guess(int number) {
-        byte[][][] all = blocks;
+    static byte[] guess(byte[][][] all, int number) {
         byte[][] block = all[Math.min(number >>> BLOCK_BITS, all.length - 1)];
         byte[] page = block == null ? null : block[number & (block.length - 1)];
         return page == null ? Page.NONE : page;

@@ -139,6 +139,11 @@ public final class ShareObjects implements ShareView {
         return objects;
     }
 
+    /** Reads from the memory that a write will need. */
+    int load() {
+        return (int) (latestTime + releasedBytes) + (image == null ? 0 : 1);
+    }
+
     Deletes deletes() {
         return deletes;
     }

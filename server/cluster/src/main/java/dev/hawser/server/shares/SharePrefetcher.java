@@ -30,6 +30,9 @@ public final class SharePrefetcher {
     /** Not an array of pages, since a store into one would wait for the page in order to check its type. */
     private final Object[] pages = new Object[MAX_KEYS];
 
+    private final Object[] indexes = new Object[MAX_KEYS];
+    private final Object[] blocks = new Object[MAX_KEYS];
+    private final int[] comingOrGoing = new int[MAX_KEYS];
     private final int[] numbers = new int[MAX_KEYS];
     private final int[] starts = new int[MAX_KEYS];
     private final int[] lengths = new int[MAX_KEYS];
@@ -64,26 +67,28 @@ public final class SharePrefetcher {
     /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
     void run(ChangeCursor[] changes) {
         loadIndexed();
-        int sum = 0;
+        int others = 0;
         for (int i = 0; i < count; i++) {
-            if (starts[i] == 0 || changes[i].isDelete()) {
-                Deletes deletes = shares[i].deletes();
-                keys[i] = changes[i].key();
-                sum += deletes.load(hashes[i]);
-                trees.add(deletes.tree(), keys[i]);
-            }
+            comingOrGoing[others] = i;
+            others += starts[i] == 0 || changes[i].isDelete() ? 1 : 0;
+        }
+        int sum = 0;
+        for (int other = 0; other < others; other++) {
+            sum += shares[comingOrGoing[other]].deletes().load(hashes[comingOrGoing[other]]);
         }
         loaded += sum;
-        loadAbsent();
-    }
-
-    private void loadAbsent() {
         int absent = 0;
-        for (int i = 0; i < count; i++) {
-            if (starts[i] == 0 && keys[i] != null) {
-                shares[i].editor().prefetchTree(keys[i], trees);
-                shares[absent] = shares[i];
-                keys[absent++] = keys[i];
+        for (int other = 0; other < others; other++) {
+            int i = comingOrGoing[other];
+            ShareObjects share = shares[i];
+            if (starts[i] == 0 || share.deletes().tree().size() > 0) {
+                Key key = changes[i].key();
+                trees.add(share.deletes().tree(), key);
+                if (starts[i] == 0) {
+                    share.editor().prefetchTree(key, trees);
+                    shares[absent] = share;
+                    keys[absent++] = key;
+                }
             }
         }
         trees.run();
@@ -100,22 +105,30 @@ public final class SharePrefetcher {
             shares[i] = shareById.apply(ids[i]);
         }
         for (int i = 0; i < count; i++) {
-            sum += (int) shares[i].releasedBytes() + shares[i].editor().index().load(hashes[i]);
+            sum += shares[i].load();
         }
         for (int i = 0; i < count; i++) {
-            numbers[i] = shares[i].editor().index().guess(hashes[i]);
+            sum += shares[i].editor().load();
         }
         for (int i = 0; i < count; i++) {
-            pages[i] = shares[i].editor().pages().guess(numbers[i]);
-        }
-        // Unlike the next loop, this one need not wait for the count of slots.
-        for (int i = 0; i < count; i++) {
-            byte[] page = (byte[]) pages[i];
-            sum += loadFirstSlots(page);
+            ObjectEditor editor = shares[i].editor();
+            indexes[i] = editor.index().entries();
+            blocks[i] = editor.pages().blocks();
         }
         for (int i = 0; i < count; i++) {
-            byte[] page = (byte[]) pages[i];
-            sum += load(page, 0, Page.slotsEnd(page));
+            sum += ((long[]) indexes[i]).length + ((byte[][][]) blocks[i]).length;
+        }
+        for (int i = 0; i < count; i++) {
+            sum += PageIndex.load((long[]) indexes[i], hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            numbers[i] = PageIndex.guess((long[]) indexes[i], hashes[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            pages[i] = PagesByNumber.guess((byte[][][]) blocks[i], numbers[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            sum += loadFirstSlots((byte[]) pages[i]);
         }
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
@@ -175,6 +188,8 @@ public final class SharePrefetcher {
         Arrays.fill(shares, 0, count, null);
         Arrays.fill(keys, 0, count, null);
         Arrays.fill(pages, 0, count, null);
+        Arrays.fill(indexes, 0, count, null);
+        Arrays.fill(blocks, 0, count, null);
         count = 0;
     }
 
