@@ -154,6 +154,7 @@ Deciding, commits across groups, turns and the history.
 | [history](decisions/store/history.md) | How is every commit kept and fed to consumers? | current |
 | [packed-history](decisions/store/packed-history.md) | How few bytes can the history and the checkpoints write? | current |
 | [parallel-restart](decisions/store/parallel-restart.md) | Where does the time of a restart go, and that of the objects' thread? | current |
+| [quiet-background](decisions/store/quiet-background.md) | How do a store's objects, checkpoints and copies stay out of the leader's way? | current |
 | [feed-without-skips](decisions/store/feed-without-skips.md) | What gives way when commits make more history than the disk or the heap can take? | current |
 | [where-the-history-is-whole](decisions/store/where-the-history-is-whole.md) | Who says which history the stores have between them? | current |
 | [deleting-on-the-servers](decisions/store/deleting-on-the-servers.md) | Which mechanisms did not pay, and what did deleting them cost? | current |

@@ -1,6 +1,6 @@
 # A cheaper store
 
-**Status: partly replaced.** The pages remain. The hints and the tables of unapplied writes gave way to [one-log-deciding](one-log-deciding.md).
+**Status: partly replaced.** The pages remain, and are [larger in stores](quiet-background.md). The hints and the tables of unapplied writes gave way to [one-log-deciding](one-log-deciding.md).
 
 Objects now lie in pages and are overwritten in place, the leader's tables are dropped whole, and most attempts are never decoded.
 **A commit costs the leader and each follower 40 to 60% of what it did. On real servers the goals are missed:** under `moves --clients 4` the leader's thread takes 12 µs where 3 to 5 were wanted, and a follower's 3.3 for 2.

@@ -1,6 +1,6 @@
 # A restart on all cores
 
-**Status: current.**
+**Status: current.** [quiet-background](quiet-background.md) has later changes to the replay and to the objects' thread.
 
 ## The problem
 

@@ -270,7 +270,8 @@ final class Packer {
             long head = length == 0 ? 0 : Bytes.wordAt(plain, start, length);
             long tail = length > Long.BYTES ? Bytes.wordAt(plain, from - Long.BYTES, Long.BYTES) : 0;
             long shape = (long) (length + 1) << Integer.SIZE | Integer.toUnsignedLong(code);
-            int slot = (int) ((31 * (31 * head + tail) + code) * MIXER >>> (Long.SIZE - BLOCK_SLOT_BITS)) * FRAME_WORDS;
+            long hash = (31 * (31 * head + tail) + code) * MIXER;
+            int slot = (int) (hash >>> (Long.SIZE - BLOCK_SLOT_BITS)) * FRAME_WORDS;
             if (frames[slot + SHAPE] == shape
                     && frames[slot + HEAD] == head
                     && frames[slot + TAIL] == tail

@@ -17,6 +17,7 @@ import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -49,7 +50,7 @@ class ParallelReplayTest {
                 if (batch > 1_000 && random.nextInt(20) == 0) {
                     replay.catchUp();
                     expected.forEach((id, share) ->
-                            assertThat(chunksOf(replayed.get(id))).containsExactlyElementsOf(chunksOf(share)));
+                            assertThat(chunksOf(Objects.requireNonNull(replayed.get(id)))).containsExactlyElementsOf(chunksOf(share)));
                 }
             }
         } finally {
@@ -81,7 +82,7 @@ class ParallelReplayTest {
                 Change change = random.nextInt(3) == 0
                         ? new Change.Delete(key)
                         : new Change.Patch(key, Fields.of("f" + random.nextInt(4), new byte[random.nextInt(30)]));
-                expected.get(share).apply(change, time);
+                Objects.requireNonNull(expected.get(share)).apply(change, time);
                 var changes = new ByteWriter();
                 change.write(changes);
                 new LogEntry(time, id, changes.toSlice()).write(entries.writeVarint(share));
