@@ -35,7 +35,7 @@ What is left of the gap is spread evenly. A third is waiting for the index, the 
 |---|---|
 | **Pages hold up to 32 records or 12 KB** in stores, use their holes again, and share their boxed numbers. Hubs keep small pages, as they freeze at each fold | With the next two: 0.5 million live objects for 1.2, and a mark of 84 to 95 ms for 230 to 300. The three were not measured apart |
 | **Deletes wait in a queue** with a hash table, and enter the tree only when a range or a frozen copy needs their order | Forgetting takes 2% of the objects' thread for 11 |
-| **A checkpoint takes an image** (`ShareImage`). A write sets the old record aside, and copies no page. It has the very bytes of a frozen copy | Copied pages were a tenth of a store's garbage, and are now none |
+| **A checkpoint takes an image** (`ShareImage`). A write sets the old record aside, and copies no page. The reader freezes a share for one chunk at a time. It has the very bytes of a frozen copy | Copied pages were a tenth of a store's garbage, and are now none |
 | Prefetching in shorter loops | 3,379; 3,447; 3,463 ns for 3,788; 3,955; 3,969 |
 | The history is packed in one pass | 2.3 and 2.4 µs a commit for 2.7 to 2.9 |
 | **A checkpoint is written three times as fast as the log grows,** between 32 and 128 MB/s, unless somebody waits or the heap is tight | The port's takes 18 s for 7. **A restart replays 170 MB more for that** |
@@ -71,6 +71,8 @@ A replay gathers 16 MB of log, and applies that share by share. Windows of 64 MB
 | After | 4.0; 3.9; 5.0 | 7.1; 7.3; 6.1 |
 
 **The goal of 6 s on real machines is not reached by this.** Compilers and the warm-up now take more than the data does. Without the warm-up the first commit came no sooner, and neither did it with only one of the two compilers.
+
+**Large pages cost more wherever a store does freeze a share:** in a share with a busy list, whose places are tried on a copy, and during a move. The first write to a page then copies up to 12 KB for 2.5. We have not measured that.
 
 ## What did not help, or was not built
 

@@ -3,10 +3,13 @@ package dev.hawser.server.shares;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Bytes;
+import dev.hawser.kernel.keys.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Objects or deletes that a {@link ShareImage} has set aside, encoded as in a chunk. They lie in a few arrays, and are sorted only when they are read. */
+/** Objects or deletes that a {@link ShareImage} has set aside, encoded as in a chunk. They lie in a few arrays. */
 final class KeptRecords {
     private static final int LEAST_BLOCK_BYTES = 128;
     private static final int MOST_BLOCK_BYTES = 32 << 10;
@@ -20,7 +23,14 @@ final class KeptRecords {
     /** One of them, which starts with its key's length. The two words are its key's first sixteen bytes, by which most can be sorted. */
     record Kept(byte[] array, int start, int keyStart, int keyEnd, int end, long firstWord, long secondWord) {
         Kept(byte[] array, int start, int keyStart, int keyEnd, int end) {
-            this(array, start, keyStart, keyEnd, end, wordAt(array, keyStart, keyEnd), wordAt(array, keyStart + Long.BYTES, keyEnd));
+            this(
+                    array,
+                    start,
+                    keyStart,
+                    keyEnd,
+                    end,
+                    wordAt(array, keyStart, keyEnd),
+                    wordAt(array, keyStart + Long.BYTES, keyEnd));
         }
 
         private static long wordAt(byte[] array, int from, int to) {
@@ -40,6 +50,14 @@ final class KeptRecords {
             return Bytes.compare(array, keyStart, keyEnd, key, from, to);
         }
 
+        int compareKey(Key key) {
+            return compareKey(key.bytes(), 0, key.length());
+        }
+
+        Key key() {
+            return Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd));
+        }
+
         void write(ByteWriter out) {
             out.writeRaw(array, start, end - start);
         }
@@ -56,8 +74,7 @@ final class KeptRecords {
         return last;
     }
 
-    List<Kept> sorted() {
-        List<Kept> all = new ArrayList<>();
+    void forEach(Consumer<Kept> taker) {
         for (ByteWriter block : blocks) {
             for (ByteReader in = block.toSlice().reader(); in.hasMore(); ) {
                 int start = in.position();
@@ -67,10 +84,8 @@ final class KeptRecords {
                 if (in.readBoolean()) {
                     in.skipBytes();
                 }
-                all.add(new Kept(in.array(), start, keyStart, keyEnd, in.position()));
+                taker.accept(new Kept(in.array(), start, keyStart, keyEnd, in.position()));
             }
         }
-        all.sort(Kept::compareKey);
-        return all;
     }
 }

@@ -6,7 +6,6 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,7 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
 
     /** Encodes only the objects and deletes that are later than the time. */
     public Chunks chunksAfter(long time, int chunkBytes) {
-        return new Chunks(this, time, Long.MAX_VALUE, List.of(), List.of(), chunkBytes);
+        return new Chunks(this, time, chunkBytes);
     }
 
     /**
@@ -69,7 +68,7 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         return cursor.next() ? cursor.key() : null;
     }
 
-    private static void writeDelete(ByteWriter out, Key key, long time) {
+    static void writeDelete(ByteWriter out, Key key, long time) {
         writeDelete(out, key.bytes(), 0, key.length(), time);
     }
 
@@ -77,39 +76,21 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         out.writeBytes(key, from, to).writeVarint(time).writeBoolean(false);
     }
 
-    /** The chunks of one pass over a copy. They have the objects in the order of their keys, and then the deletes likewise. */
+    /** The chunks of one pass over a copy. */
     public static final class Chunks implements Iterator<byte[]> {
         private final ShareCopy copy;
         private final int chunkBytes;
         private final long after;
-        private final long through;
         private final ObjectTable.Walk present;
         private final Cursor<Boolean> deleted;
-        private final List<KeptRecords.Kept> keptObjects;
-        private final List<KeptRecords.Kept> keptDeletes;
-        private int nextKeptObject;
-        private int nextKeptDelete;
-        private boolean hasObject;
-        private @Nullable Key delete;
         private boolean finished;
 
-        /** Leaves out what the copy has outside the two times, and adds the sorted records that a {@link ShareImage} has kept. */
-        Chunks(
-                ShareCopy copy,
-                long after,
-                long through,
-                List<KeptRecords.Kept> keptObjects,
-                List<KeptRecords.Kept> keptDeletes,
-                int chunkBytes) {
+        private Chunks(ShareCopy copy, long after, int chunkBytes) {
             this.copy = copy;
             this.chunkBytes = chunkBytes;
             this.after = after;
-            this.through = through;
-            this.keptObjects = keptObjects;
-            this.keptDeletes = keptDeletes;
             present = copy.objects.scanAfter(after);
             deleted = copy.deletes.scan(KeyRange.ALL);
-            delete = nextKey(deleted);
         }
 
         @Override
@@ -138,32 +119,12 @@ public record ShareCopy(ObjectTable objects, Tree<Boolean> deletes, long lastWri
         }
 
         private void writeOne(ByteWriter out) {
-            while (!hasObject && present.next()) {
-                hasObject = present.time() <= through;
-            }
-            if (nextKeptObject < keptObjects.size()
-                    && (!hasObject || present.isAbove(keptObjects.get(nextKeptObject)))) {
-                keptObjects.get(nextKeptObject++).write(out);
-            } else if (hasObject) {
+            if (present.next()) {
                 present.writeRecord(out);
-                hasObject = false;
-            } else {
-                writeOneDelete(out);
-            }
-        }
-
-        private void writeOneDelete(ByteWriter out) {
-            if (nextKeptDelete < keptDeletes.size()
-                    && (delete == null
-                            || keptDeletes.get(nextKeptDelete).compareKey(delete.bytes(), 0, delete.length()) < 0)) {
-                keptDeletes.get(nextKeptDelete++).write(out);
-            } else if (delete == null) {
+            } else if (!deleted.next()) {
                 finished = true;
-            } else {
-                if (deleted.time() > after) {
-                    writeDelete(out, delete, deleted.time());
-                }
-                delete = nextKey(deleted);
+            } else if (deleted.time() > after) {
+                writeDelete(out, deleted.key(), deleted.time());
             }
         }
     }

@@ -41,7 +41,7 @@ public final class ShareObjects implements ShareView {
     private final ObjectEditor objects;
     private final Deletes deletes = new Deletes();
 
-    /** The image that has yet to be settled. */
+    /** The image for which it sets old records aside. */
     private @Nullable ShareImage image;
 
     /** No record or delete has had a later time. */
@@ -240,23 +240,20 @@ public final class ShareObjects implements ShareView {
         return begun;
     }
 
+    /** Sets nothing more aside for the image, which gets the deletes that are still in the queue. The caller holds the lock. */
     @SuppressWarnings("ReferenceEquality")
-    synchronized void settle(ShareImage begun) {
+    void endImage(ShareImage begun) {
         if (image == begun) {
-            settleImage();
+            deletes.watchQueueWith(null);
+            deletes.forEachQueued(begun::keepDelete);
+            image = null;
         }
-    }
-
-    synchronized void takeBack(ObjectEditor.Loan pages) {
-        objects.takeBack(pages);
     }
 
     private void settleImage() {
         if (image != null) {
-            deletes.watchQueueWith(null);
-            deletes.forEachQueued(image::keepDelete);
             image.settleOn(objects.lendPages());
-            image = null;
+            endImage(image);
         }
     }
 
@@ -284,7 +281,10 @@ public final class ShareObjects implements ShareView {
             }
             loadDeletes(deleted);
             if (end - start > Page.MAX_OBJECT_BYTES || !objects.isBeyondEnd(array, keyStart, keyEnd)) {
-                replace(Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)), time, new Slice(array, start, end - start));
+                replace(
+                        Key.wrap(Arrays.copyOfRange(array, keyStart, keyEnd)),
+                        time,
+                        new Slice(array, start, end - start));
                 objects.seekEnd();
                 continue;
             }

@@ -16,6 +16,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +74,8 @@ class ShareObjectsTest {
             for (int left = random.nextInt(100); left > 0; left--) {
                 Change change = randomChange(round / 25 % 3 == 2 ? 80 : 30);
                 if (seed > 6 || !(change instanceof Change.Patch patch) || patch.fields().length < 500) {
-                    long at = seed > 9 && random.nextInt(seed == 12 ? 3 : 200) == 0 ? time - random.nextInt(90) : ++time;
+                    long at =
+                            seed > 9 && random.nextInt(seed == 12 ? 3 : 200) == 0 ? time - random.nextInt(90) : ++time;
                     twin.apply(change, at);
                     share.apply(change, at);
                 }
@@ -115,18 +117,19 @@ class ShareObjectsTest {
     }
 
     @Test
-    void anImageHasNoPageCopiedBeforeOrAfterItIsRead() {
+    void anImageHasNoPageCopiedBeforeBetweenOrAfterItsChunks() {
         share = ShareObjects.withLargePages();
         for (int number = 0; number < 1000; number++) {
             share.apply(new Change.Put(key(number), Fields.of("a", new byte[100])), ++time);
         }
         long before = share.editor().releasedBytes();
         ShareImage image = share.beginImage();
-        for (int pass = 0; pass < 2; pass++) {
+        var hasBegun = new AtomicBoolean();
+        for (int pass = 0; pass < 3; pass++) {
             for (int number = 0; number < 1000; number++) {
                 share.apply(new Change.Put(key(number), Fields.of("b", new byte[100])), ++time);
             }
-            readToEnd(() -> image.writeNext(new ByteWriter(), 3000));
+            readToEnd(() -> image.writeNext(new ByteWriter(), 3000) && hasBegun.getAndSet(true));
         }
         assertThat(share.editor().releasedBytes()).isEqualTo(before);
     }

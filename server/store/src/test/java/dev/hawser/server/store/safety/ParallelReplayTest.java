@@ -49,8 +49,8 @@ class ParallelReplayTest {
                 play(replay);
                 if (batch > 1_000 && random.nextInt(20) == 0) {
                     replay.catchUp();
-                    expected.forEach((id, share) ->
-                            assertThat(chunksOf(Objects.requireNonNull(replayed.get(id)))).containsExactlyElementsOf(chunksOf(share)));
+                    expected.forEach((id, share) -> assertThat(chunksOf(Objects.requireNonNull(replayed.get(id))))
+                            .containsExactlyElementsOf(chunksOf(share)));
                 }
             }
         } finally {
