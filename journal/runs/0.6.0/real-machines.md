@@ -223,3 +223,9 @@ Stores keep larger pages and pace their checkpoints, stale attempts are denied f
 ### The question
 
 Drivers have fixed heaps, followers serve the copies, and a stall buys no long lease. What is left of the tails? What do the variants of the leader's sockets, of races and of the client's loop gain, and how long does a restart of all stores take now?
+
+## The eighth visit
+
+### The question
+
+Three ports run apart from each other, each on 43 machines. Does a reader of all shares now stay current, through the start and through a frozen leader? Should the leader's second thread read in lumps? And is G1, which has no barrier on reads, better for a store now that its objects lie in large pages?
