@@ -331,6 +331,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A page of another site can create consumers on an unsecured gateway](a-foreign-page-creates-consumers.md) | none | security | fixed |
 | [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
+| [Bodies and callbacks saw the inheritable thread-locals of whoever had connected first](a-lent-thread-shows-its-starters-thread-locals.md) | none | security | fixed |
 | [A reader keeps writers out by turns that prolong each other](a-reader-staggers-its-turns.md) | none | security | fixed |
 | [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
 | [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |

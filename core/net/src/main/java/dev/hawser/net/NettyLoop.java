@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -22,6 +23,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     NettyLoop(String threadName, Consumer<Throwable> onFailure, @Nullable Executor pool) {
         this.onFailure = onFailure;
         ThreadFactory threads = body -> {
-            var made = new LoopThread(this, body, threadName);
+            Thread made = inheritingNothing(() -> new LoopThread(this, body, threadName));
             thread = made;
             return made;
         };
@@ -69,6 +71,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
             ThreadFactory standIns = body -> new LoopThread(this, body, threadName + "-stand-in");
             eventLoop = LendingEventLoop.create(threads, standIns, pool, onFailure, runFirst, runFlushes);
         }
+    }
+
+    /** A thread copies its maker's inheritable thread-locals, which a lent one would show to every task. Netty's class has no way to decline. */
+    private static Thread inheritingNothing(Supplier<Thread> make) {
+        return CompletableFuture.supplyAsync(make, task -> new Thread(null, task, "hawser-maker", 0, false).start())
+                .join();
     }
 
     /** See {@link Lender#tryTake}. */

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LendingEventLoopTest {
+    private static final ThreadLocal<String> USER = new InheritableThreadLocal<>();
+
     private final ExecutorService pool = Executors.newCachedThreadPool();
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     private final NettyLoop loop = new NettyLoop("lender", failures::add, pool);
@@ -29,8 +31,16 @@ class LendingEventLoopTest {
             pool.execute(task);
         }
     };
-    private final Thread home =
-            CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+    private final Thread home = startOnBehalfOfAUser();
+
+    private Thread startOnBehalfOfAUser() {
+        USER.set("the first to connect");
+        try {
+            return CompletableFuture.supplyAsync(Thread::currentThread, loop).join();
+        } finally {
+            USER.remove();
+        }
+    }
 
     @AfterEach
     void close() {
@@ -67,6 +77,11 @@ class LendingEventLoopTest {
 
         assertThat(CompletableFuture.supplyAsync(NettyLoop::current, loop).join())
                 .isSameAs(loop);
+    }
+
+    @Test
+    void aTaskInheritsNothingFromTheThreadThatStartedTheLoop() {
+        lend(() -> assertThat(USER.get()).isNull()).join();
     }
 
     @Test

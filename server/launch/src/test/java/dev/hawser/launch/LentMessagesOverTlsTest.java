@@ -64,7 +64,7 @@ class LentMessagesOverTlsTest implements Link.Listener {
                             .array());
             var link = (Link) heard.take();
             var in = new DataInputStream(socket.getInputStream());
-            for (int length : new int[] {4_001, 65_532, 65_533, 16_380}) {
+            for (int length : new int[] {4_001, 65_532, 65_533, 16_380, 131_068, 200_000, 262_140}) {
                 int count = CompletableFuture.supplyAsync(() -> sendUntilCongested(link, length), loop)
                         .join();
                 byte[] message = new byte[length];
