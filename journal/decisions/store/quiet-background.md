@@ -49,9 +49,9 @@ What is left of the gap is spread evenly. A third is waiting for the index, the 
 
 A third run of the new build failed, as its client could not open 360 shares in time while the store restarted. Each run had one or two checkpoints, and none had an old file to overwrite, so the last column shows no gain. Sorting the kept records was a seventh of that thread, and has been made cheaper since.
 
-On real machines, with the first three changes and the checkpoints' pace, the objects' thread took 0.27, 0.47 and 0.28 cores for 0.43, 0.38 and 0.42, on other hosts. A cycle of the collector took about 0.4 s for 0.8 to 1.2, and the ordinary p50 no longer showed cycles or checkpoints.
+On real machines, with the first three changes and the checkpoints' pace, the objects' thread took 0.27, 0.47 and 0.28 cores for 0.43, 0.38 and 0.42, on other hosts. A cycle of the collector took about 0.4 s for 0.8 to 1.2, and the ordinary p50 no longer showed cycles or checkpoints. In a later visit, with all but the last two changes to the objects, a store's objects took 0.32 to 0.34 cores, its history 0.16 to 0.18, and its checkpoints 0.06 for 0.15. There a cycle still made the worst seconds while the host withheld a core.
 
-**The disk's goal of 40 MB/s is missed.** Each store wrote 61 to 70 in a run's first minutes, which includes filling new files for the log. [The floor](packed-history.md#the-roofline) of log and history alone is 37.
+**The disk's goal of 40 MB/s is missed.** Each store wrote 56 to 59, and up to 70 while it still filled new files for the log. [The floor](packed-history.md#the-roofline) of log and history alone is 37.
 
 ## The default heap
 
@@ -59,7 +59,7 @@ The account takes 2,870 MB for the port under load, and a group splits at 40%. A
 
 ## The restart
 
-**Touching the heap took 4 to 10 s of a start on real machines,** since the hosts take freed memory back. The JVM used half of the cores for it, and now uses all. That gain has not been measured. Touching it in the background would gain a second or two more, but needs the heap's address and native calls.
+**Touching the heap took 4 to 10 s of a start on real machines,** since the hosts take freed memory back. The JVM used half of the cores for it, and now uses all. It then took a second. Touching it in the background would gain that second, but needs the heap's address and native calls.
 
 Shenandoah also ran five cycles in a row during the replay, and again after each requested collection, while it "learned". It now does so only if 65% of the heap is in use.
 
@@ -70,7 +70,9 @@ A replay gathers 16 MB of log, and applies that share by share. Windows of 64 MB
 | Before | 7.3; 7.1; 6.4 | 8.2; 9.0; 7.8 |
 | After | 4.0; 3.9; 5.0 | 7.1; 7.3; 6.1 |
 
-**The goal of 6 s on real machines is not reached by this.** Compilers and the warm-up now take more than the data does. Without the warm-up the first commit came no sooner, and neither did it with only one of the two compilers.
+On real machines the stores then listened after 3.5 s for 6 to 8, led after 9.3 for 14, and **committed after 11.5 for 17.** Their checkpoints were loaded after 5.7 s. In the 3.5 s that followed, only TLS and the compilers ran. Addresses took turns for each step of a handshake, there were 45 of them, and a handshake between servers has about ten steps. We infer that the election waited for that, so a handshake that has begun now goes first. That has not been measured.
+
+**The goal of 6 s is not reached.** Compilers and the warm-up now take more than the data does. Without the warm-up the first commit came no sooner, and neither did it with only one of the two compilers.
 
 **Large pages cost more wherever a store does freeze a share:** in a share with a busy list, whose places are tried on a copy, and during a move. The first write to a page then copies up to 12 KB for 2.5. We have not measured that.
 

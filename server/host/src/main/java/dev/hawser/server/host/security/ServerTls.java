@@ -10,7 +10,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.Mapping;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateParsingException;
@@ -23,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -59,8 +59,7 @@ public final class ServerTls implements AutoCloseable {
     private final ExecutorService handshakes =
             Executors.newFixedThreadPool(HANDSHAKE_THREADS, new DefaultThreadFactory("hawser-tls", true));
 
-    /** When all stores restart, the few handshakes that an election needs must not wait behind the gateways' hundreds. */
-    private final RoundRobinQueue<InetAddress, Runnable> handshakeSteps = new RoundRobinQueue<>();
+    private final HandshakeQueue handshakeSteps = new HandshakeQueue();
 
     private final ScheduledExecutorService reloader =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-certificates", true));
@@ -130,13 +129,13 @@ public final class ServerTls implements AutoCloseable {
         return new SniHandler(byName, MAX_CLIENT_HELLO_BYTES, NO_TIMEOUT) {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
-                return context.newHandler(allocator, handshakesOf(channel));
+                return context.newHandler(allocator, handshakesOf(channel, 0));
             }
         };
     }
 
     public SslHandler newConnectingHandler(Channel channel) {
-        SslHandler handler = contexts.connecting().newHandler(channel.alloc(), handshakesOf(channel));
+        SslHandler handler = contexts.connecting().newHandler(channel.alloc(), handshakesOf(channel, 1));
         SSLParameters parameters = handler.engine().getSSLParameters();
         parameters.setServerNames(List.of(new SNIHostName(PEER_NAME)));
         handler.engine().setSSLParameters(parameters);
@@ -144,10 +143,11 @@ public final class ServerTls implements AutoCloseable {
     }
 
     /** Skips the work of a closed channel, or connecting and leaving at once would fill the queue for free. */
-    private Executor handshakesOf(Channel channel) {
+    private Executor handshakesOf(Channel channel, int stepsBefore) {
+        var steps = new AtomicLong(stepsBefore);
         return task -> {
             if (channel.remoteAddress() instanceof InetSocketAddress remote) {
-                handshakeSteps.add(remote.getAddress(), () -> {
+                handshakeSteps.add(remote.getAddress(), steps.getAndIncrement(), () -> {
                     if (channel.isOpen()) {
                         task.run();
                     }
