@@ -148,6 +148,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup from just after a closed share's creation restores it empty and open](a-backup-before-a-closed-shares-first-note.md) | none | wrong answer | fixed |
 | [A backup has the indexes of a later moment](a-backup-has-the-indexes-of-a-later-moment.md) | none | wrong answer | fixed |
 | [A time given to `seekAfter` is not checked against a rollback](a-bare-time-outlives-a-rollback.md) | K18 | wrong answer | fixed |
+| [A base that is merged while a backup is read passes for a gap](a-base-that-is-merged-meanwhile-passes-for-a-gap.md) | a reading | wrong answer | fixed |
 | [A blind write with the wrong type of key was confirmed, and nobody saw it](a-blind-write-takes-any-type-of-key.md) | a review | wrong answer | fixed |
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
 | [A body read half of its own update](a-body-reads-half-of-its-own-update.md) | a tester | wrong answer | fixed |
@@ -463,6 +464,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Behind nginx, the HTTP feed delivers nothing](nginx-holds-back-the-http-feed.md) | a tester | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [Optimistic edits of a long list freeze the page](optimistic-list-edits-freeze-the-page.md) | a tester | hang | fixed |
+| [Python's connection downloads its shares for ever](python-downloads-for-ever.md) | a trial | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
@@ -541,6 +543,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A leader put off a healthy gateway's feed until it had left the tail](a-put-off-feed-falls-off-the-tail.md) | the simulation | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
+| [A quota's refusal over HTTP has no outcome](a-quotas-refusal-over-http-has-no-outcome.md) | a trial | broken promise | fixed |
 | [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
 | [A fetch or a lookup of objects that are busy in two groups never ended](a-read-of-two-busy-groups-starves.md) | a review | broken promise | fixed |
 | [A commit that only reads gets an earlier time than one that returned before it began](a-read-only-commit-gets-an-earlier-time.md) | a tester | broken promise | fixed |

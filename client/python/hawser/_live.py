@@ -12,16 +12,19 @@ from ._gateways import LINK_FAILURES, Gateways, is_passing, pause, read_answer
 from ._snapshot import Snapshot
 from ._values import Json
 
+_STANDS_STILL = "A watch stands still if a group is down, a share is closed or no history is kept. See hawser status."
+
 
 class LiveCopy:
     """Follows GET /v1/watch on a thread of its own, and goes on at another gateway when that breaks."""
 
     def __init__(self, gateways: Gateways, pattern: str) -> None:
         self.latest = Snapshot(pattern)
-        self.problem: Exception = Unavailable("No gateway has answered.")
+        self.problem: Exception = Unavailable("No copy has arrived in time. " + _STANDS_STILL)
         self._gateways, self._pattern = gateways, pattern
         self._position = ""
         self._heard = time.monotonic()
+        self._downloads = 0
         self._changed = threading.Condition()
         self._socket: socket.socket | None = None
         self._end: Exception | None = None
@@ -40,7 +43,7 @@ class LiveCopy:
                     return None
 
     def await_first(self, patience: float) -> None:
-        """A download may take as long as it likes, provided that it goes on."""
+        """A download may take as long as it likes, provided that it goes on. It may begin again once."""
         while not self.wait(lambda now: now.time, self._heard + patience):
             if time.monotonic() >= self._heard + patience:
                 raise self.problem
@@ -65,6 +68,8 @@ class LiveCopy:
                         self._take(response)
                     else:
                         self._on_refusal(response.status, read_answer(response).get("error"))
+            except TimeoutError:
+                self.problem = Unavailable(f"{link.host}:{link.port} is silent. {_STANDS_STILL}")
             except LINK_FAILURES as failure:
                 self.problem = Unavailable(f"{link.host}:{link.port}: {failure}")
             except Exception as failure:
@@ -84,12 +89,14 @@ class LiveCopy:
     def _take(self, response: HTTPResponse) -> None:
         draft = self.latest if self._position else Snapshot(self._pattern)
         entries: list[Json] = []
+        self._downloads += 1
         for position, event in _events(response):
             if "error" in event or self._end:
                 self.problem = Unavailable(event.get("error"))
                 return
             entries += event["entries"]
-            self._heard = time.monotonic()
+            if self._downloads <= 2:
+                self._heard = time.monotonic()
             if position:
                 draft, entries = draft._after(entries, event["time"]), []
                 with self._changed:

@@ -222,6 +222,26 @@ class ClientTest(unittest.TestCase):
 
         self.assertEqual([self.slots.items(now) for now in (before, self.hawser.snapshot())], [{"A": 1}, {"B": 2}])
 
+    def test_a_download_that_keeps_breaking_off_is_given_up(self) -> None:
+        self.hawser.transact(lambda tx: self.slots.put(tx, "A", 1))
+        self.hawser.close()
+        downloads = []
+
+        def stall(response: Any) -> Any:
+            """So it goes while a later share is closed, or if the cluster keeps no history."""
+            downloads.append(response)
+            events = _events(response)
+            yield next(events)
+            if len(downloads) <= breaks:
+                raise TimeoutError("timed out")
+            yield from events
+
+        with mock.patch("hawser._live._events", stall):
+            breaks = 100
+            self.assertRaisesRegex(Unavailable, "hawser status", Hawser, GATEWAYS, self.yard, deadline=2)
+            breaks = len(downloads) + 1
+            self.assertEqual(self.slots.items(self.connect().snapshot()), {"A": 1})
+
     def test_an_answer_that_is_lost_is_resolved(self) -> None:
         moves, send = Counter(self.yard, "moves"), Gateways.send
         losses = {"commit": 1}

@@ -8,6 +8,10 @@ import dev.hawser.Hawser;
 import dev.hawser.SharedMap;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +55,26 @@ class QuotaCommandTest {
             SharedMap<String, String> plans = hawser.open("scratch/1").map("plans", String.class);
             assertThat(plans.get(hawser.snapshot(), "a")).hasSize(5_000);
             assertThatThrownBy(() -> hawser.run(tx -> plans.put(tx, "b", "y"))).hasMessageContaining("'scratch/*'");
+        }
+    }
+
+    @Test
+    void overHttpTheRefusalIsAnOutcome() throws Exception {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1))) {
+            Hawser hawser = cluster.connect();
+            hawser.create("scratch/1");
+            quota(cluster, "set scratch/* --each 1k").succeeded();
+            String body = """
+                    {"id": "%s", "writes": [{"share": "scratch/1", "collection": "plans", "key": "a", "value": "%s"}]}
+                    """.formatted(hawser.newTransactionId(), "x".repeat(5_000));
+            var request = HttpRequest.newBuilder(URI.create("http://" + cluster.addresses() + "/v1/commit"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .POST(HttpRequest.BodyPublishers.ofString(body))
+                    .build();
+
+            var answer = HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
+            assertThat(answer.statusCode()).isEqualTo(507);
+            assertThat(answer.body()).contains("\"reason\":\"QUOTA\"", "\"outcome\":\"refused\"");
         }
     }
 

@@ -98,7 +98,7 @@ public record BackedUpHistory(Path path, String pattern) {
         if (isOver.get()) {
             return;
         }
-        Integer afterGap = folder.bases().higher(end.base());
+        Integer afterGap = end.nextBase();
         if (afterGap != null || end.fault() != null) {
             throw new IllegalStateException("%s lacks the commits after cluster time %d%s.%s"
                     .formatted(

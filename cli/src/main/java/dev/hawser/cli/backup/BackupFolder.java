@@ -44,8 +44,13 @@ record BackupFolder(Path path) {
      * Where a reading of logs has stopped.
      *
      * @param fault what has kept it from going on, other than a last record that was still being written
+     * @param nextBase the base whose logs it has not read. One that has been merged since the reading began does not count
      */
-    record End(int base, HistoryPosition position, @Nullable String fault) {}
+    record End(
+            int base,
+            HistoryPosition position,
+            @Nullable String fault,
+            @Nullable Integer nextBase) {}
 
     /** Returns a random text that tells it from other folders, and draws that the first time. A restore does not need it. */
     String id() throws IOException {
@@ -96,10 +101,14 @@ record BackupFolder(Path path) {
 
     /** Gives the visitor the increments from a base to the next, until it returns false. */
     End readLogs(int base, Predicate<LoggedIncrement> visitor) throws IOException {
+        return readLogs(base, bases().higher(base), visitor);
+    }
+
+    private End readLogs(int base, @Nullable Integer nextBase, Predicate<LoggedIncrement> visitor) throws IOException {
         Manifest manifest = manifest(base);
         HistoryPosition position = HistoryPosition.after(manifest.time());
         String fault = null;
-        for (int number : logs().subSet(base, Objects.requireNonNullElse(bases().higher(base), Integer.MAX_VALUE))) {
+        for (int number : logs().subSet(base, Objects.requireNonNullElse(nextBase, Integer.MAX_VALUE))) {
             boolean hasHead = false;
             try (var in = new RecordReader(log(number))) {
                 int format = in.readHead(LOG_MAGIC);
@@ -117,7 +126,7 @@ record BackupFolder(Path path) {
                     LoggedIncrement next = in.read(record -> LoggedIncrement.read(record, format));
                     position = next.increment().through();
                     if (!visitor.test(next)) {
-                        return new End(base, position, null);
+                        return new End(base, position, null, nextBase);
                     }
                 }
             } catch (RecordReader.DamagedException damaged) {
@@ -125,7 +134,7 @@ record BackupFolder(Path path) {
                 fault = damaged.isCutShort && hasHead ? fault : damaged.getMessage();
             }
         }
-        return new End(base, position, fault);
+        return new End(base, position, fault, nextBase);
     }
 
     /** Does the same, and goes on past later bases as far as the next gap. */
@@ -135,13 +144,15 @@ record BackupFolder(Path path) {
             wantsMore.set(visitor.test(next));
             return wantsMore.get();
         };
-        End end = readLogs(first, watched);
-        for (int base : bases().tailSet(first, false)) {
+        // A running backup may merge a base among the logs that are being read, so the bases are listed only once.
+        NavigableSet<Integer> bases = bases();
+        End end = readLogs(first, bases.higher(first), watched);
+        for (int base : bases.tailSet(first, false)) {
             // A cluster that was rolled back uses its times again, so a fresh copy may also be the earlier.
             if (!wantsMore.get() || manifest(base).time() != end.position().wholeTime()) {
                 break;
             }
-            end = readLogs(base, watched);
+            end = readLogs(base, bases.higher(base), watched);
         }
         return end;
     }

@@ -71,7 +71,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
             throws IOException {
         Instant timeOfDay = at == null ? null : at.timeOfDay();
         BackupFolder.End end = folder.readOn(first, search::take);
-        Integer afterGap = folder.bases().higher(end.base());
+        Integer afterGap = end.nextBase();
         String fault = end.fault();
         if (at == null ? fault != null : !search.hasArrived) {
             throw new IllegalStateException(

@@ -74,6 +74,19 @@ record MadeUpFolder(BackupFolder files) {
         return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null);
     }
 
+    /** Returns a commit that a consumer is shown. */
+    static LoggedIncrement lift(long time) {
+        long micros = Micros.ofSeconds(time);
+        var records = new ByteWriter();
+        HistoryRecord.begin(
+                records, new HistoryPosition(micros, new TxId(1, 1, time), 0), new HistoryRecord.Stamp(micros, "", ""));
+        HistoryRecord.addChange(records, YARD.id(), new Change.Put(Key.of("slot"), Fields.NONE), null);
+        HistoryRecord.finish(records, 0);
+        var increment = new Increment(
+                HistoryPosition.after(micros), micros, List.of(YARD), false, List.of(), records.toSlice());
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null);
+    }
+
     static LoggedIncrement caughtUp(long time) {
         return caughtUp(time, List.of(YARD), List.of(), Chronicle.NONE);
     }

@@ -24,6 +24,8 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
     /** Programs take each 2xx and 3xx for a success, and each 4xx for "nothing was written". A used id is neither. */
     private static final int USED = 508;
 
+    private static final int BEYOND_QUOTA = 507;
+
     /** To resolve an id takes every group, and one that is down must not hold up the other groups' aborts for long. */
     private static final long PATIENCE_SECONDS = 2;
 
@@ -36,7 +38,8 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
         } else if (last != null && outcome instanceof Outcome.Aborted && last.staleAt() != 0) {
             own.body().put("staleAt", last.staleAt());
         }
-        if (outcome instanceof Outcome.Committed || own.status() == 429 || own.status() >= 500) {
+        boolean mayPass = own.status() == 429 || (own.status() >= 500 && own.status() != BEYOND_QUOTA);
+        if (outcome instanceof Outcome.Committed || mayPass) {
             // Resolving would feed an overload, and would end an id that the caller is about to send again.
             return CompletableFuture.completedFuture(own);
         }
@@ -75,7 +78,7 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
                 case DENIED -> 403;
                 case TOO_LARGE -> 413;
                 case OVERLOADED -> 429;
-                case QUOTA -> 507;
+                case QUOTA -> BEYOND_QUOTA;
                 default -> 503;
             };
             return new Answer(
