@@ -255,6 +255,18 @@ test('the gateway hears of refusals with the next probe, and only while they las
   expect(reports()).toBe(whileTheyLasted);
 });
 
+test('no further bodies run once a thousand calls wait for the view', async () => {
+  const { hawser, yard } = await standingView();
+  let runs = 0;
+  for (let i = 0; i < 1500; i++) {
+    void hawser.tryTransact((tx) => yard.put(tx, `${i}`, `${yard.get(tx, `${i}`)}${runs++}`));
+    await vi.advanceTimersByTimeAsync(0);
+  }
+
+  expect(runs).toBeGreaterThan(1000);
+  expect(runs).toBeLessThan(1100);
+});
+
 test('a share in which ever more calls await turns refuses them in good time', async () => {
   const { gateway, outcomes, pass, rewrite } = await standingView();
   for (let time = 200; time < 600; time++) {

@@ -4,6 +4,8 @@ import { RecentRate } from './recent-rate.js';
 import { type Waiting, WaitForecast } from './wait-forecast.js';
 
 const RUNS_REMEMBERED = 64;
+/** Further runs would only pile up, and keep the process from the frames that move its view. */
+const MOST_RUNS_ON_A_STANDING_VIEW = 1024;
 
 /** How a call counts against the limit. One that is `aside` waits for something that costs the cluster nothing. */
 export type Standing = keyof Load | 'queued' | 'aside';
@@ -53,7 +55,7 @@ export class Admission {
 
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */
   get defersBodies(): boolean {
-    return !this.#hasRoom || (this.#queue.size > 0 && !this.viewStandsStill());
+    return !this.#hasRoom || this.#queue.size > (this.viewStandsStill() ? MOST_RUNS_ON_A_STANDING_VIEW : 0);
   }
 
   /** Brings the forecast up to date, and lets in those for whom there is room. */

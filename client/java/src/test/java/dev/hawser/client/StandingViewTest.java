@@ -78,6 +78,21 @@ class StandingViewTest extends ClientStory {
     }
 
     @Test
+    void noFurtherBodiesRunOnceAThousandCallsWaitForTheView() {
+        int[] runs = {0};
+        for (int i = 0; i < 3_000; i++) {
+            String key = "key" + i;
+            calls.add(client.runAsync(tx -> write(tx, "yard", key, read(tx, "yard", key) + runs[0]++)));
+            loop.settle();
+        }
+        assertThat(runs[0]).isLessThan(1_100);
+
+        gateway.send(end(200));
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).hasSize(3_000);
+    }
+
+    @Test
     void thoseThatWaitAreRefusedOnceTheirShareIsKnownToBeDown() {
         startRewrites(100);
         gateway.unavailable = List.of(YARD);

@@ -56,6 +56,10 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     private @Nullable Thread standIn;
     private long tasksSinceTakeover;
 
+    // These are the driver's.
+    private long tasksNanos;
+    private boolean isCatchingUp;
+
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
     static SingleThreadEventLoop create(
             ThreadFactory threads,
@@ -114,7 +118,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
 
     @Override
     protected boolean hasTasks() {
-        return super.hasTasks() || offeredCount.get() > 0 || isWantedBack;
+        return super.hasTasks() || offeredCount.get() > 0 || isWantedBack || isCatchingUp;
     }
 
     @Override
@@ -130,9 +134,32 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
         }
     }
 
+    /** While sockets are ready, they get as much time as the last pass's tasks took. Else a few in each pass could starve them. */
+    @Override
+    protected int runIo() {
+        int read = super.runIo();
+        if (read >= SOCKETS_PER_PASS && tasksNanos > PASS_NANOS) {
+            long startNanos = System.nanoTime();
+            isCatchingUp = true;
+            while (read >= SOCKETS_PER_PASS && System.nanoTime() - startNanos < tasksNanos) {
+                read = super.runIo();
+            }
+            isCatchingUp = false;
+        }
+        return read;
+    }
+
+    private boolean runOwnTasks() {
+        long startNanos = System.nanoTime();
+        boolean ranAny = super.runAllTasks(0);
+        tasksNanos += System.nanoTime() - startNanos;
+        return ranAny;
+    }
+
     @Override
     protected boolean runAllTasks(long unusedTimeoutNanos) {
-        boolean ranAny = super.runAllTasks(0);
+        tasksNanos = 0;
+        boolean ranAny = runOwnTasks();
         if (offeredCount.get() == 0) {
             return ranAny;
         }
@@ -145,7 +172,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             }
             nowNanos = lend(nowNanos);
             // What a body has handed over leaves before the next one runs.
-            super.runAllTasks(0);
+            runOwnTasks();
         }
         return true;
     }
@@ -274,7 +301,8 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
                 if (isShuttingDown()) {
                     ioHandler().prepareToDestroy();
                 }
-                super.runAllTasks(0);
+                tasksNanos = 0;
+                runOwnTasks();
             }
         } finally {
             driver.set(null);

@@ -2,6 +2,13 @@ package dev.hawser.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.net.channel.Sockets;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -155,6 +162,63 @@ class LendingEventLoopTest {
 
         assertThat(standIn.isAlive()).isFalse();
         assertThat(loop.tryTake(() -> {})).isFalse();
+    }
+
+    @Test
+    void tasksThatNeverLetUpLeaveTheSocketsTheirTime() throws Exception {
+        int sockets = 64;
+        var passes = new AtomicInteger();
+        var read = new CountDownLatch(sockets);
+        var allSent = new CountDownLatch(1);
+        List<Socket> accepted = new ArrayList<>();
+        try (var listener = new ServerSocket(0, sockets, InetAddress.getLoopbackAddress())) {
+            var address = (InetSocketAddress) listener.getLocalSocketAddress();
+            for (int i = 0; i < sockets; i++) {
+                Sockets.connect(loop.eventLoop(), address, 60_000, pipeline -> pipeline.addLast(new Counter(read))).sync();
+                accepted.add(listener.accept());
+            }
+            var isBusy = new CountDownLatch(1);
+            loop.execute(new Runnable() {
+                @Override
+                public void run() {
+                    isBusy.countDown();
+                    while (allSent.getCount() > 0) {
+                        Thread.onSpinWait();
+                    }
+                    if (read.getCount() > 0) {
+                        passes.incrementAndGet();
+                        LockSupport.parkNanos(500_000_000);
+                        loop.execute(this);
+                    }
+                }
+            });
+            isBusy.await();
+            for (Socket socket : accepted) {
+                socket.getOutputStream().write(1);
+            }
+            allSent.countDown();
+            read.await();
+        } finally {
+            for (Socket socket : accepted) {
+                socket.close();
+            }
+        }
+
+        // Eight sockets in each pass would take eight passes.
+        assertThat(passes.get()).isLessThan(5);
+    }
+
+    private static final class Counter extends SimpleChannelInboundHandler<Object> {
+        private final CountDownLatch read;
+
+        Counter(CountDownLatch read) {
+            this.read = read;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, Object bytes) {
+            read.countDown();
+        }
     }
 
     @Test

@@ -13,7 +13,7 @@ final class Entrance {
     volatile boolean hasQueue;
     volatile boolean viewStandsStill;
 
-    /** So many calls wait for a thread or for the loop that no further body should run. */
+    /** So many calls wait for a thread, for the loop or for the view that no further body should run. */
     volatile boolean isFlooded;
 
     /** A new call with a shorter deadline is refused. */
