@@ -40,7 +40,7 @@ A loop lends at most a third of its time, and none if over 16 tasks wait. So a c
 
 **The number of loops matters more than lending.** The benchmark had given a driver one for each core, against the library's default of half as many, and now follows the library. One loop would be 60% busy, which leaves too little for a backlog.
 
-A pass of a client's loop now reads at most eight sockets, so a grant's body does not wait for a whole beat's frames. That was not timed alone.
+A pass of a client's loop now reads at most eight sockets, so a grant's body does not wait for a whole beat's frames. On 46 machines a holder's rerun took 2.0 ms on average before that, and 0.5 after, though the drivers also got warm heaps in between. They then took 23.7 cores. By itself the limit could [starve the sockets](../../bugs/a-starved-client-sweeps-and-reads-nothing.md).
 
 On 46 machines, in single runs on different hosts, the drivers took 26.4 cores, where they had taken 29.5. In the median driver, loops and workers together ran for about 0.8 cores and awaited one for about 0.5, against 0.96 and 1.19. All stalls of a driver in that run were on those that had a growing ZGC heap, in the second of a young collection.
 

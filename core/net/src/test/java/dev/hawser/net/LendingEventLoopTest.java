@@ -174,7 +174,8 @@ class LendingEventLoopTest {
         try (var listener = new ServerSocket(0, sockets, InetAddress.getLoopbackAddress())) {
             var address = (InetSocketAddress) listener.getLocalSocketAddress();
             for (int i = 0; i < sockets; i++) {
-                Sockets.connect(loop.eventLoop(), address, 60_000, pipeline -> pipeline.addLast(new Counter(read))).sync();
+                Sockets.connect(loop.eventLoop(), address, 60_000, pipeline -> pipeline.addLast(new Counter(read)))
+                        .sync();
                 accepted.add(listener.accept());
             }
             var isBusy = new CountDownLatch(1);
