@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.hub;
 
 import dev.hawser.kernel.bytes.Slice;
+import java.util.List;
 
 /**
  * A run of encoded log entries in time order, with an index. It never changes: the arrays are shared with the tail that
@@ -24,6 +25,21 @@ public final class Entries {
         this.index = index;
         this.from = from;
         this.to = to;
+    }
+
+    /** Copies some entries, which must be in time order. */
+    static Entries of(List<Slice> encoded, List<Long> times) {
+        long[] index = new long[COLUMNS * encoded.size() + 1];
+        byte[] bytes = new byte[encoded.stream().mapToInt(Slice::length).sum()];
+        int offset = 0;
+        for (int entry = 0; entry < encoded.size(); entry++) {
+            Slice slice = encoded.get(entry);
+            System.arraycopy(slice.array(), slice.offset(), bytes, offset, slice.length());
+            offset += slice.length();
+            index[COLUMNS * entry + TIME] = times.get(entry);
+            index[COLUMNS * (entry + 1) + OFFSET] = offset;
+        }
+        return new Entries(bytes, index, 0, encoded.size());
     }
 
     public boolean isEmpty() {

@@ -96,6 +96,7 @@ final class FollowedGroup {
 
     private final List<HeldShare> settling = new ArrayList<>();
     private final Deque<Awaited> awaited = new ArrayDeque<>();
+    private RecentSteps steps;
     private boolean filterPosted;
     private ClosedTimes closed = ClosedTimes.NONE;
     private long ticks;
@@ -121,6 +122,7 @@ final class FollowedGroup {
         this.loop = loop;
         this.copier = new Copier(loop, copies, source, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
+        this.steps = new RecentSteps(policy.recentStepsBytes());
     }
 
     GroupProgress progress() {
@@ -223,7 +225,7 @@ final class FollowedGroup {
 
     private void load(ShareTap tap) {
         tap.setLacksRoom(false);
-        var share = new HeldShare(tap, cursor.index());
+        var share = new HeldShare(tap, cursor.index(), steps);
         HeldShare replaced = put(share);
         if (replaced != null) {
             replaced.discard();
@@ -248,6 +250,7 @@ final class FollowedGroup {
         if (isInUse() && followsOn && cursor.startsAt(start.index())) {
             progress.setFed(start.era(), start.index());
             unclosed.clear();
+            steps = new RecentSteps(policy.recentStepsBytes());
             for (HeldShare share : List.copyOf(shares.values())) {
                 // A gateway that was cut off has lost its sessions, and would copy all their shares for nobody.
                 if (dropIfUnheld(share)) {
@@ -286,6 +289,7 @@ final class FollowedGroup {
         }
 
         sortIntoShares(feed);
+        steps.endStep(feed.entries().array());
         for (Seal seal : feed.seals()) {
             HeldShare share = shares.get(seal.share());
             if (share != null && seal.move() > share.tap().move()) {
@@ -305,8 +309,11 @@ final class FollowedGroup {
             boolean isEnd = in.skipBytes() == in.position();
             invariant(time > closed.ofShare(id), "share %s is fed an entry at %s, which has closed", id, time);
             HeldShare share = sharesById.get(id);
+            RecentSteps.Chain chain = share == null ? null : share.chain();
             if (share != null && isEnd) {
                 markDeleted(share.tap(), time);
+            } else if (chain != null) {
+                chain.add(time, start, in.position());
             } else if (share != null) {
                 if (!share.hasUnclosed()) {
                     unclosed.add(share);
@@ -486,6 +493,7 @@ final class FollowedGroup {
     void tick(Sweep sweep) {
         ticks++;
         policy.tick(closed.lowest());
+        steps.dropThrough(isInUse() ? policy.foldAheadThrough() : Long.MAX_VALUE);
         if (!isInUse()) {
             return;
         }
@@ -534,7 +542,9 @@ final class FollowedGroup {
         if ((idleMicros > keepIdleMicros || isTooDear || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
-        if (share.isLive()) {
+        if (share.isLive() && share.isTailOnly()) {
+            return;
+        } else if (share.isLive()) {
             folder.finishIfOvertaken(share, limitBytes);
             shortenTail(share, sweep);
         } else if (share.tap().lacksRoom()) {
@@ -553,7 +563,7 @@ final class FollowedGroup {
         boolean isDue = (ticks + share.tap().share()) % periodTicks == 0
                 || sweep.isShortOfMemory()
                 || !share.unfoldedThrough(dropThrough).isEmpty();
-        if (isDue && !share.isTailOnly()) {
+        if (isDue) {
             long aheadThrough = Math.min(policy.foldAheadThrough(), sweep.closedInAllGroups());
             long deletesThrough = closed.lowest() - (sweep.isShortOfMemory() ? 0 : deleteRetentionMicros(share));
             // A view that the tail reaches must not lie below the horizon.

@@ -31,14 +31,14 @@ import org.jspecify.annotations.Nullable;
  * group's entries aside until those that it has missed since the seal have come.
  *
  * <p>A share that only shortcuts have asked for is <em>tail-only</em>. Their processes have its objects, so its base is neither copied nor
- * kept up, and old entries are just dropped.
+ * kept up, and its entries stay in the {@link RecentSteps}.
  */
 final class HeldShare {
 
     /** Even the smallest copy takes a few messages, and makes a process wait. */
     private static final int LEAST_COST_OF_COPY_BYTES = 64 << 10;
 
-    private final boolean isTailOnly;
+    private final RecentSteps.@Nullable Chain chain;
     private ShareTap tap;
     private long firstIndex;
     private final Tail tail = new Tail();
@@ -82,8 +82,8 @@ final class HeldShare {
     }
 
     /** Starts collecting the entries that come after the index. */
-    HeldShare(ShareTap tap, long firstIndex) {
-        isTailOnly = !tap.needsObjects();
+    HeldShare(ShareTap tap, long firstIndex, RecentSteps steps) {
+        chain = tap.needsObjects() ? null : steps.new Chain();
         this.tap = tap;
         this.firstIndex = firstIndex;
     }
@@ -93,7 +93,12 @@ final class HeldShare {
     }
 
     boolean isTailOnly() {
-        return isTailOnly;
+        return chain != null;
+    }
+
+    /** Returns what takes the entries of a tail-only share, or null. */
+    RecentSteps.@Nullable Chain chain() {
+        return chain;
     }
 
     /** Returns what it needs from the leader to become live. */
@@ -101,7 +106,7 @@ final class HeldShare {
         if (resuming) {
             return Extent.SINCE_ARRIVAL;
         }
-        return isTailOnly ? Extent.NOTHING : Extent.OBJECTS;
+        return isTailOnly() ? Extent.NOTHING : Extent.OBJECTS;
     }
 
     /** Returns the lowest index that the copy may have. */
@@ -246,7 +251,7 @@ final class HeldShare {
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
             ShareCopy copy = frozen.copy();
             tap.publish(
-                    new ShareWindow(copy, baseTime, copy.horizon(), entries, tailAfter, lastTime, version, isTailOnly));
+                    new ShareWindow(copy, baseTime, copy.horizon(), entries, tailAfter, lastTime, version, chain));
         }
     }
 
@@ -263,11 +268,10 @@ final class HeldShare {
 
     /** Takes the entries up to a time off the tail, as far as the base has them, or is not kept. */
     void dropThrough(long time) {
-        Entries entries = tail.entries().through(isTailOnly ? time : Math.min(time, baseTime));
+        Entries entries = tail.entries().through(Math.min(time, baseTime));
         foldedIdleBytes = tap.isHeld() ? 0 : foldedIdleBytes + entries.byteCount();
         if (!entries.isEmpty()) {
             tailAfter = entries.lastTime();
-            baseTime = Math.max(baseTime, tailAfter);
             tail.dropFirst(entries.count());
         }
         publishWith(Objects.requireNonNull(base));
@@ -280,7 +284,7 @@ final class HeldShare {
 
     /** Tells whether keeping it current for nobody has cost more than a new copy would. */
     boolean hasOutrunItsWorth() {
-        return foldedIdleBytes > Math.max(baseBytes(), LEAST_COST_OF_COPY_BYTES);
+        return isTailOnly() || foldedIdleBytes > Math.max(baseBytes(), LEAST_COST_OF_COPY_BYTES);
     }
 
     Entries tail() {

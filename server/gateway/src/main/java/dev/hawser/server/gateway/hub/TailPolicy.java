@@ -18,6 +18,9 @@ final class TailPolicy {
     /** The tails of the usual size may take as much again as those that are over it. */
     private static final int BUDGETS_IN_ALL = 2;
 
+    private static final int RECENT_STEPS_BYTES = 24 << 20;
+
+    private final long recentStepsBytes;
     private final int tailBytes;
     private final int tailTicks;
     private final int youngTicks;
@@ -28,6 +31,7 @@ final class TailPolicy {
     private int newest;
 
     TailPolicy(GatewaySettings settings, long tickMicros) {
+        recentStepsBytes = Math.min(RECENT_STEPS_BYTES, Math.max(settings.tailBytes(), settings.tailBudgetBytes() / 2));
         tailBytes = settings.tailBytes();
         tailTicks = (int) (settings.tailMicros() / tickMicros);
         youngTicks = Math.min(tailTicks, YOUNG_TICKS);
@@ -81,6 +85,11 @@ final class TailPolicy {
      */
     long foldAheadThrough() {
         return closedAgo(youngTicks);
+    }
+
+    /** Returns how much the {@link RecentSteps} may keep. That is over a second of a busy group's feed. */
+    long recentStepsBytes() {
+        return recentStepsBytes;
     }
 
     /** Returns for how many ticks such a fold lasts. */

@@ -64,7 +64,7 @@ public final class Capture {
     /** Returns a window whose tail has all the share's entries after the time, or null. */
     public static @Nullable ShareWindow tailAfter(ShareTap tap, long time) {
         ShareWindow window = tap.tailWindow();
-        return window == null || time < window.tailAfter() || time < window.horizon() ? null : window;
+        return window == null ? null : window.withTailAfter(time);
     }
 
     /** Captures each share by the window that the function gives, which it calls once for each. */
