@@ -40,3 +40,21 @@ A hot writer learned of the new leader only from its next turn, which went by it
 ## A wrong measurement
 
 **The simulation holds a message to a paused process back for 40 ms, however short the pause.** Pauses of 2 ms thus collapsed the berth, and we first took that for a fault in turns. The earlier pages' stalls were all longer than they say, so their verdict on rests was too harsh: with [true pauses](a-second-try/short-pauses.patch), switching rests off changes next to nothing. On real machines the harm came from [the leases](../store/a-stall-buys-no-lease.md).
+
+## On 46 machines
+
+Turns and lone attempts fell from a quarter of the leader's thread to about a tenth. An edit took 1.58 to 1.70 attempts, and 12 to 19% of them took a turn.
+
+The way of those turns was switched every 8 s in one run. These are the medians of seven phases each, in ms.
+
+| | By the gateway | By the shortcut |
+|---|---|---|
+| From the request until the call ends, p50; p90 | 19.8; 53 | 11.8; 29 |
+| A whole edit, p90; p99 | 41; 123 | 37; 111 |
+| The header's handoff, p50; mean | 4.8; 7.0 | 4.8; 6.8 |
+
+**The p99 still misses 100 ms.** In the slowest calls, most of the time went to the two attempts that go by a gateway, and those are as slow as any ordinary call.
+
+### Entries that only shortcuts need
+
+A store's hub copied every entry of its group to a share's tail, which was 18 to 33% of its lane, and kept ten seconds of them. It now keeps the last steps of the feed as they came, 24 MB at most, and links each entry to its share's last one (`RecentSteps`). A shortcut's frame follows those links. **What that gains has not been measured.** A process whose view is older than those steps takes its turn by its gateway.

@@ -39,3 +39,17 @@ The prototype took 6.5 ms on those hosts. So no step is much above its floor at 
 Only the first change is kept. Granting two at once was meant to take the quicker of two ways. But its loser must be denied and ask again, and in a short queue that costs more than the race has gained.
 
 A process that stays slow asks for more after five runs, and after each turn that it loses. Writers that are [all short of processors](../../bugs/like-writers-count-as-slow.md) were served alike in 10 seeds of 10. The TypeScript client has no threads to wait for.
+
+## On 46 machines afterwards
+
+In 101 s, one handoff took over 100 ms, where nine had in 56 s. Its call had lost two turns in a spell, and had multiplied the stall that it had measured by four, which bought a whole second. A lease is now twice the last one that was lost, or what has been measured, whichever is more.
+
+The mean did not fall in that run, as the leader's host withheld 12% of its time: 9.1 ms, with a loaded floor of 7.8. On calmer hosts it was 7.3, with a median of 5.0. There the two kinds of earlier race were switched every 2 s, and gained nothing either.
+
+| | Mean; p99 of 2,650 handoffs each |
+|---|---|
+| As it is | 7.33; 38 |
+| A holder is raced at the 75th percentile | 7.28; 38 |
+| Two tickets are granted at once | 7.23; 38 |
+
+[stamp.py](a-stall-buys-no-lease/stamp.txt) adds the stamps and those switches, and [read.py](a-stall-buys-no-lease/read.txt) prints the steps.

@@ -5,7 +5,7 @@
  * <p>The time from one commit on an object to the next, while somebody waits, is a <b>handoff</b>. Through a gateway it
  * takes six hops. A leader calls a key <b>hot</b> while different processes ask for turns on it over 20 times a second,
  * and the key's writers then open a second session to the leader's own server, a <b>shortcut</b>, which takes four. It
- * holds only the shares of that one group, and the hub there keeps only their tails.
+ * holds only the shares of that one group, and the hub there keeps only their latest entries.
  *
  * <p>Mostly that is all of the process's shares, so the grant carries the view. Most of it goes ahead, while the last
  * holder's attempt is replicated. That attempt has a small batch of its own (journal/decisions/store/one-group-handoff.md).

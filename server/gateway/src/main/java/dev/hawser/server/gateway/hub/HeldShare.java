@@ -250,8 +250,7 @@ final class HeldShare {
             var version = new Turnover.Version(turnover, turnover.mark(), frozen.heldBytes() + tail.heldBytes());
             long lastTime = entries.isEmpty() ? baseTime : entries.lastTime();
             ShareCopy copy = frozen.copy();
-            tap.publish(
-                    new ShareWindow(copy, baseTime, copy.horizon(), entries, tailAfter, lastTime, version, chain));
+            tap.publish(new ShareWindow(copy, baseTime, copy.horizon(), entries, tailAfter, lastTime, version, chain));
         }
     }
 

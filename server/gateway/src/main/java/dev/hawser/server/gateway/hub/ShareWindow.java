@@ -43,7 +43,15 @@ public record ShareWindow(
         Entries entries = chain.after(time);
         return entries == null
                 ? null
-                : new ShareWindow(base, baseTime, horizon, entries, time, entries.isEmpty() ? baseTime : entries.lastTime(), version, chain);
+                : new ShareWindow(
+                        base,
+                        baseTime,
+                        horizon,
+                        entries,
+                        time,
+                        entries.isEmpty() ? baseTime : entries.lastTime(),
+                        version,
+                        chain);
     }
 
     /** Returns the entries that bring the base up to a view. */

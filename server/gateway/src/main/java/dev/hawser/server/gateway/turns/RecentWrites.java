@@ -26,9 +26,7 @@ final class RecentWrites {
         }
         List<Claim> sought = claims.subList(0, Math.min(claims.size(), MAX_CLAIMS));
         long latest = after;
-        for (ByteReader in =
-                        window.keptAfter(after).last(MAX_BYTES).encoded().reader();
-                in.hasMore(); ) {
+        for (ByteReader in = window.keptAfter(after).last(MAX_BYTES).encoded().reader(); in.hasMore(); ) {
             LogEntry entry = LogEntry.read(in);
             if (entry.changes().length() <= MAX_BYTES && writesAny(entry, sought)) {
                 latest = entry.time();
