@@ -95,7 +95,7 @@ public final class RecentWrites {
     }
 
     private static long tagOf(int hash) {
-        return hash >>> (Integer.SIZE - TAG_BITS);
+        return Integer.toUnsignedLong(hash) >>> (Integer.SIZE - TAG_BITS);
     }
 
     /** Returns the cell if it has the tag, or else 0, without a branch. */
