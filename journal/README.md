@@ -129,6 +129,7 @@ Deciding, commits across groups, turns and the history.
 | [one-log-effects](decisions/store/one-log-effects.md) | How can a leader decide ahead of replication, and let nothing uncommitted out? | current |
 | [one-log-deciding](decisions/store/one-log-deciding.md) | How can a leader decide without the objects? | current |
 | [a-busy-leaders-loop](decisions/store/a-busy-leaders-loop.md) | Why does the log's round take several times its floor, and what can leave the leader's thread? | current |
+| [slack-for-the-leader](decisions/store/slack-for-the-leader.md) | How can the leader's thread do less for each commit, also in a backlog? | current |
 | [one-log-intake](decisions/store/one-log-intake.md) | What does an attempt's way to the leader cost, also in an overload? | partly replaced |
 | [one-log-leader](decisions/store/one-log-leader.md) | What does a leader spend beside deciding and applying? | current |
 | [one-log-feeds](decisions/store/one-log-feeds.md) | How can followers feed the gateways, and keep the leader quiet? | partly replaced |

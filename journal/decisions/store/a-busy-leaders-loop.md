@@ -54,5 +54,5 @@ In a run without switches, at the full rate, the leader's thread ran for 54% of 
 
 - **The goal of 35% for the leader's thread is not met, and nor is a round of 2 ms.** In that last run deciding and applying took half of the thread, turns and lone attempts about a quarter, and proposing with its sends 2%. The round took 6.5 ms on hosts whose bare four hops took 9.
 - Copies for hubs took 13% of the leader's thread in that run, as processes had scattered over the gateways. Nearly half of that was catching up the objects, which fall behind again while the chunk's task waits. Followers could serve copies.
-- A receipt for each append of 32 KB costs a follower's thread 5%. It could be left out while a link is quick, but a link that narrows under load is just the case that receipts are for.
+- A receipt for each append of 32 KB cost a follower's thread 5%. Those are [now put off](slack-for-the-leader.md) while a link is quick.
 - Large appends could go by the second thread and small ones directly. A follower would then have to hold an append that has overtaken another. That was not built.
