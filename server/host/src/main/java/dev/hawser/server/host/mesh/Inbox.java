@@ -12,15 +12,11 @@ import java.util.function.Consumer;
 final class Inbox {
     private static final int BYTES_PER_QUEUED_TASK = 64;
 
-    /** A busy loop is nearly always woken sooner by something else. */
-    private static final long WAKE_AFTER_MICROS = 250;
-
     private final Loop loop;
     private final int loopIndex;
     private final Mesh.Receiver receiver;
     private final AtomicLong queuedBytes = new AtomicLong();
     private volatile boolean closed;
-    private boolean isWakePlanned;
 
     /** Makes an inbox. The index is negative if the loop serves no sockets. */
     Inbox(Loop loop, int loopIndex, Mesh.Receiver receiver) {
@@ -58,18 +54,15 @@ final class Inbox {
         return post(loop::executeFirst, from, message, onMalformed);
     }
 
-    /** Queues a message, but lets the inbox's loop sleep on for a moment. It must always be called on the same other loop. */
-    boolean postUnhurried(Loop caller, int from, byte[] message, Consumer<MalformedException> onMalformed) {
-        if (!isWakePlanned) {
-            isWakePlanned = true;
-            caller.schedule(WAKE_AFTER_MICROS, () -> {
-                isWakePlanned = false;
-                if (queuedBytes.get() > 0) {
-                    loop.execute(() -> {});
-                }
-            });
-        }
+    /** Queues a message, but lets the inbox's loop sleep on until {@link #wake}. */
+    boolean postUnhurried(int from, byte[] message, Consumer<MalformedException> onMalformed) {
         return post(((NettyLoop) loop)::executeWhenAwake, from, message, onMalformed);
+    }
+
+    void wake() {
+        if (queuedBytes.get() > 0) {
+            loop.execute(() -> {});
+        }
     }
 
     private boolean post(Executor way, int from, byte[] message, Consumer<MalformedException> onMalformed) {

@@ -206,6 +206,7 @@ public final class NettyMesh implements Mesh {
             bytesFromOtherThreads.addAndGet(-bytes);
             send.run();
         });
+        senderOf(loopIndex).naps.interrupt();
     }
 
     @Override

@@ -14,12 +14,14 @@ final class Sender {
     private final NettyMesh mesh;
     private final NettyLoop loop;
     LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
+    final Naps naps;
     private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
     private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
 
     Sender(NettyMesh mesh, NettyLoop loop) {
         this.mesh = mesh;
         this.loop = loop;
+        naps = new Naps(loop);
     }
 
     void send(int server, int tag, byte[] message) {

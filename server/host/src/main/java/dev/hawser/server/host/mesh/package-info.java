@@ -6,7 +6,7 @@
  * groups. A sender begins with the receiver's first loop; a message that arrives on the wrong one is passed on, and its
  * sender is told the right one. There are three exceptions, all for a leader's sake: a lane's messages go by its hub ({@code
  * Tags.routeOf}). {@code SpareConnections} dials ahead what a change of leader will need. And the second loop reads
- * all unhurried messages, and passes them on without waking anybody. It also writes for a loop that is short of time ({@code LoopLoad}).
+ * all unhurried messages, in lumps ({@code Naps}). It also writes for a loop that is short of time ({@code LoopLoad}).
  */
 @NullMarked
 package dev.hawser.server.host.mesh;
