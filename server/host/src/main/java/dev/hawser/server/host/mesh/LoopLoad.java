@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 final class LoopLoad {
     static final long PERIOD_NANOS = 250_000_000;
 
-    private static final double BUSY_TO_BEGIN = 0.5;
-    private static final double BUSY_TO_GO_ON = 0.3;
+    private static final double BUSY_TO_BEGIN = 0.6;
+    private static final double BUSY_TO_GO_ON = 0.45;
     private static final long LEAST_BYTES_IN_PERIOD = 1 << 20;
 
     private final LongSupplier nanos;

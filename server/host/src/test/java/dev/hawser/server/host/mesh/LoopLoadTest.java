@@ -11,10 +11,10 @@ class LoopLoadTest {
 
     @Test
     void aBusyLoopIsHelpedUntilItIsMuchLessBusy() {
+        assertThat(isHelpedAfterAPeriod(0.55, 5 << 20)).isFalse();
+        assertThat(isHelpedAfterAPeriod(0.65, 5 << 20)).isTrue();
+        assertThat(isHelpedAfterAPeriod(0.55, 5 << 20)).isTrue();
         assertThat(isHelpedAfterAPeriod(0.4, 5 << 20)).isFalse();
-        assertThat(isHelpedAfterAPeriod(0.6, 5 << 20)).isTrue();
-        assertThat(isHelpedAfterAPeriod(0.4, 5 << 20)).isTrue();
-        assertThat(isHelpedAfterAPeriod(0.2, 5 << 20)).isFalse();
     }
 
     @Test
