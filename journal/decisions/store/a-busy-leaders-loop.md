@@ -1,6 +1,6 @@
 # What waits for a busy leader's loop
 
-**Status: current.** It replaces the limits in steps 3 and 4 of [one-log-intake](one-log-intake.md).
+**Status: current.** It replaces the limits in steps 3 and 4 of [one-log-intake](one-log-intake.md). The limits of its own step 4 [have since moved](slack-for-the-leader.md).
 
 ## The problem
 

@@ -4,7 +4,7 @@
 
 ## The problem
 
-At full `peak` on 46 machines the leader's thread ran for 58 to 67% of the time, and every hiccup became a backlog. The goal was 35%. **It now runs for 42%, which misses that.**
+At full `peak` on 46 machines the leader's thread ran for 58 to 67% of the time, and every hiccup became a backlog. The goal was 35%. **It now runs for 39 to 42%, which misses that.**
 These are single profiles of three visits, on different hosts. The figures are percent of a core, from each profile's shares and the thread's time. The columns include others' work on copies and turns.
 
 | | 79dd86aae | fba6a9ca8, with changes 1 to 4 | 74532ac59 |
@@ -29,6 +29,8 @@ We had meant to move applying and answering to another thread. The first profile
 4. **A ticket finds its keys once** (`TurnClaims`). It used to be in three tables, and every move and comparison looked each claim up again. Keys of a share that hash alike now count as one, which is safe because turns are only advice.
 5. **Small things.** The ledger answers for a new id without a search, whole numbers are not searched for lost types, the heap is summed once a tick and not after each step, and bundles are traced an eighth as often.
 6. **A quick link is asked for a receipt every 40 ms,** and not for each append (`Receipts`).
+7. **The second thread reads in lumps** (`Naps`). After a pass with unhurried messages it wakes the leader once, and leaves its sockets alone for 0.5 ms.
+8. **That thread writes for a loop only from 60% busy,** and until that is under 45%. With 50 and 30%, a leader that had warmed up never wrote for itself again. Its thread thus takes about three points more, for a quicker round.
 
 ## What each gains
 
@@ -51,7 +53,17 @@ So old snapshots no longer make an attempt dearer here, and 100,000 computed upd
 | The leader is woken for bundles after 1.5 ms, not 0.25 | 0 ± 2 | 0 | −4 ± 5 | No gain |
 | No receipts for usual appends | 0 ± 3 | −6 ± 6; −5 ± 4 | −9 ± 5 | Kept as change 6, on weak evidence |
 
-NAPS
+A later run did the same with [naps.patch](slack-for-the-leader/naps.patch), on calmer hosts. The leader's thread ran for 39% there, and awaited a core for 8%.
+
+| | The leader's thread: running; awaiting a core | Its `sockets` thread: the same | Ordinary p50 | |
+|---|---|---|---|---|
+| That thread reads in lumps, 0.5 or 1 ms apart | 0 ± 2; −17 ± 8 | **−33 ± 2; −56 ± 8** | +1 ± 1 | Kept as change 7 |
+| They are 1 ms apart. This counts half, as it needs the last | −1 ± 2; −9 ± 7 | −9 ± 2; −20 ± 8 | −1 ± 1 | Not kept, as a closed loop would pay for it, and we measured none |
+| It writes for the leader, and for the followers | −8 ± 2; +18 ± 7 | +52 ± 2; +62 ± 8 | **+4 ± 1** | Hence change 8 |
+| The objects' thread looks for work every 5 ms, and is not woken | −1 ± 2; 0 ± 7 | | −1 ± 1 | It saves that thread 4%. Not kept, as whoever needs the objects would wait |
+| Receipts are put off, as in change 6 | −2 ± 2; −5 ± 7 | | −1 ± 1 | So the first run's gain was mostly chance |
+
+Two recorded runs of about 220,000 commits each, with changes 1 to 7, killed, froze and cut off the leader, handed the lead over, and cut all power. Their checker found no broken promise, once its TypeScript client had been given a shape.
 
 ## Wrong guesses
 
