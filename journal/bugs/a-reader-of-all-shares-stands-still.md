@@ -13,6 +13,8 @@ Reports: none. Harm: hang. State: open, without a test.
 
 **Fix.** Both triggers are mended, and the long copy is not. A gateway tells a process whose shares take over 256 MB that it is dear to move. It waits out a silence of a second, and only a slow gateway or a store refers it.
 
+A later run had such a stall of 94 s all the same. The gateways that copied all shares had default heaps of 2.9 GB, of which 2.5 stayed live, and they collected every two seconds. So a gateway's default heap is now half of its machine, as a store's is.
+
 **Cost.** Such a process leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60.
 
 **What is left.** If its gateway is really lost, the view still stands until the next has copied everything. And while shares wait for their copies, their entries keep whole pieces of the feed alive, which nothing counts. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies.

@@ -229,3 +229,9 @@ Drivers have fixed heaps, followers serve the copies, and a stall buys no long l
 ### The question
 
 Three ports run apart from each other, each on 43 machines. Does a reader of all shares now stay current, through the start and through a frozen leader? Should the leader's second thread read in lumps? And is G1, which has no barrier on reads, better for a store now that its objects lie in large pages?
+
+## The ninth visit
+
+### The question
+
+Leaders now run the time rounds. Do four ports on four times the machines carry 240,000 commits a second at one port's cost, do the others notice when one port's group is lost, and does one port of four times the size carry its load? One machine holds a sixteenth of that.

@@ -26,14 +26,14 @@ public record Memory(long mib, boolean given) {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     }
 
-    /** Takes whether it is a store that other machines can reach, and so is likely to have its machine to itself. */
-    static Memory from(Settings settings, long machineMib, boolean isLoneStore) {
+    /** Takes whether other machines can reach the server, which is then likely to have its machine to itself. */
+    static Memory from(Settings settings, long machineMib, boolean isAlone) {
         Optional<Long> given = settings.mebibytes(KEY);
         if (given.isEmpty()) {
             // With a quarter, a trial's three servers fit on one machine.
             long quarterMib = Math.max(LEAST_MIB, Math.min(MOST_QUARTER_MIB, machineMib / 4));
             long halfMib = Math.min(MOST_HALF_MIB, Math.min(machineMib / 2, machineMib - LEFT_MIB));
-            return new Memory(isLoneStore ? Math.max(quarterMib, halfMib) : quarterMib, false);
+            return new Memory(isAlone ? Math.max(quarterMib, halfMib) : quarterMib, false);
         }
         long mostMib = machineMib * MOST_PERCENT_OF_MACHINE / 100;
         if (given.get() < LEAST_MIB || given.get() > mostMib) {

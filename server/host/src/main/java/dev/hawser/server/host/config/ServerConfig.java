@@ -86,7 +86,7 @@ public record ServerConfig(
                 settings.text("zone").orElse(""),
                 settings.addressesById("seeds"),
                 settings.addressesById("routes"),
-                Memory.from(settings, Memory.machineMib(), roles.contains("store") && !isLoopback(listen)),
+                Memory.from(settings, Memory.machineMib(), !isLoopback(listen)),
                 settings.number("threads.store", 1, MAX_THREADS, storeThreads),
                 settings.number("threads.gateway", 1, MAX_THREADS, gatewayThreads),
                 maxConnections,

@@ -119,7 +119,7 @@ class ServerConfigTest {
     }
 
     @Test
-    void aStoreThatOtherMachinesCanReachTakesHalfOfItsOwn() throws IOException {
+    void aServerThatOtherMachinesCanReachTakesHalfOfItsOwn() throws IOException {
         var none = new Settings(null, Map.of());
         assertThat(Stream.of(1024, 3072, 8192, 24_000, 65_536)
                         .map(mib -> Memory.from(none, mib, true).mib()))
@@ -130,7 +130,7 @@ class ServerConfigTest {
         Memory half = Memory.from(none, Memory.machineMib(), true);
         Memory quarter = Memory.from(none, Memory.machineMib(), false);
         assertThat(load(reachable, Map.of()).memory()).isEqualTo(half);
-        assertThat(load(reachable + "roles = 'gateway'", Map.of()).memory()).isEqualTo(quarter);
+        assertThat(load(reachable + "roles = 'gateway'", Map.of()).memory()).isEqualTo(half);
         assertThat(load(MINIMAL, Map.of()).memory()).isEqualTo(quarter);
     }
 
