@@ -59,4 +59,4 @@ One profile of the driver at `--rate 24`, with 65,000 calls queued:
 | Offering and refusing the excess | 7% | Nothing |
 | Sweeps | 2% | A sweep of the queue reads one object for a call, where it read six |
 
-The machine was too busy to time these one by one.
+The machine was too busy to time these one by one. **The goal of 95% of the capacity is not shown.** Three runs of `--fault overload` kept 68 to 69%, and one before these changes 79%, but other work took a changing part of their cores.

@@ -44,6 +44,16 @@ A pass of a client's loop now reads at most eight sockets, so a grant's body doe
 
 On 46 machines, in single runs on different hosts, the drivers took 26.4 cores, where they had taken 29.5. In the median driver, loops and workers together ran for about 0.8 cores and awaited one for about 0.5, against 0.96 and 1.19. All stalls of a driver in that run were on those that had a growing ZGC heap, in the second of a young collection.
 
+Lending was then switched four times a second on 46 machines, with two loops. These are means of all drivers, with each run counted as 10 ms at most and each answer as 50.
+
+| In ms | Lending | No lending |
+|---|---|---|
+| A first run, until it is sent | 0.67 | 0.65 |
+| A rerun | 0.68 | 0.82 |
+| From sending until the verdict | 14.7 | 14.2 |
+
+**So lending does not make an ordinary call quicker there.** It shortens a rerun, which is what a hot key waits for, and saves a twentieth of the processor time by the table above. We had expected much more of it. Most of the gain in waiting must have come from fewer loops, shorter passes and warm heaps.
+
 ## What is left
 
 By a profile with two loops, a driver's time goes to:
@@ -59,4 +69,4 @@ By a profile with two loops, a driver's time goes to:
 | The collector and the compiler | 12 |
 | The benchmark: pacing 8, browsing and recording 6, inspecting 3 | 17 |
 
-Nothing there is large, and most of it waits for memory, as 158 connections take turns on a core. Three more designs were counted and not built. Indexing a tail only when it is read would save about 1%, and appending several frames at once at most 4%, at twice the price of a read. Gathering a service's attempts for 2.5 ms would save 3% of the packets. Loading all of a section's lines of the tail before it is appended made that a fifth slower, switched. Half of the former cost needs fewer frames.
+Nothing there is large, and most of it waits for memory, as 158 connections take turns on a core. Three more designs were counted and not built. Indexing a tail only when it is read would save about 1%, and appending several frames at once at most 4%, at twice the price of a read. Gathering a service's attempts for 2.5 ms would save 3% of the packets. Loading all of a section's lines of the tail before it is appended made that a fifth slower, switched, both here and on 46 machines. Half of the former cost needs fewer frames.
