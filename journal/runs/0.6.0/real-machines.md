@@ -234,4 +234,4 @@ Three ports run apart from each other, each on 43 machines. Does a reader of all
 
 ### The question
 
-Leaders now run the time rounds. Do four ports on four times the machines carry 240,000 commits a second at one port's cost, do the others notice when one port's group is lost, and does one port of four times the size carry its load? One machine holds a sixteenth of that.
+Where does the time go now, in five minutes with default settings? What do a frozen leader, a rolling restart and a restart of all stores cost at the full rate?
