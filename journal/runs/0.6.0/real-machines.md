@@ -212,11 +212,37 @@ In order of what they might give:
 
 The leader's thread, the stores' objects, the lane and the client are to be redesigned. Which frames, the kernel's among them, take their time on small machines? And if the leader had slack, as it has at half of the rates, what would a failover still cost?
 
+### The answer
+
+**With slack, a frozen leader failed no call.** These are single runs of `79dd86aae`, with heaps of 12 GB and 6 GB, and cost 27 core-hours. The hosts were bad: the prototype's handoff was 8.9 ms, and three drivers lost over 40% of their time.
+
+| Times in ms | Commits a second | Ordinary p50; p99 | Handoff | Floor, loaded; idle | Failed calls |
+|---|---|---|---|---|---|
+| Calm, 40 s | 59,466 | 116; 3,949 | 22.6 | 10.6; 7.5 | 5,129 |
+| Half of the rates, and the leader freezes | 30,000 | 30; 500 | | | 0, and the p99 was as before after 4 s |
+
+The leader's thread ran for 67% of the time. Deciding bundles was 27% of that, applying and answering 17%, lone attempts with their turns 17%, and copies for hubs 10%. Its JVM allocated over 500 MB a second.
+In a driver, 16% of the JVM's time went to sleeping and waking, as four loops and five workers each had little to do. The profiles guided the work on [the leader](../../decisions/store), [the client](../../decisions/client) and [the lane](../../decisions/gateway/what-a-lane-pays-for.md).
+
 ## The sixth visit
 
 ### The question
 
 Stores keep larger pages and pace their checkpoints, stale attempts are denied from their bytes, and an idle client loop runs bodies itself. Does the port now run with default settings, and in which steps does a handoff spend its time? What do a longer beat, fewer batches, fewer client loops and a heap in huge pages gain where a wake-up is dear?
+
+### The answer
+
+**The port ran with default settings, and no ordinary call failed, even with a frozen leader.** These are single runs of `fba6a9ca8` with stamps, and cost 42 core-hours.
+
+| Times in ms | Ordinary p50; p99 | `hotEntry` p99 | The header's p50; p99 | Handoff | Floor, loaded; idle | Failed calls |
+|---|---|---|---|---|---|---|
+| The prototype, 12 s | 22; 50 | 92, confirmed | 24; 205 | 6.5 | | 0 |
+| Calm, 56 s | 24; 111 | 309 | 356; 2,916 | 9.0 | 6.3; 5.8 | 0 |
+| With switches, 110 s | 26; 153 | 336 | 109; 6,947 | 9.6 | 7.4; 5.1 | 6 |
+| The leader freezes, 60 s | 27; 1,221 | 1,327 | 4,751; never | 10.5 | 8.8; 6.4 | 465, all of the header, which was 5 s behind before |
+
+The leader's thread ran for 45% of the time. Its successor made 18, 41, 72, 82 and 79 thousand ordinary commits in its first seconds, and half of the drivers were normal after 5 s.
+The tails had three causes: [drivers' heaps that grew](../../decisions/host/collector.md#drivers-on-machines-of-their-own), leases of hundreds of ms that one stalled holder had bought, and [a reader of all shares that changed gateways](../../bugs/a-reader-of-all-shares-stands-still.md).
 
 ## The seventh visit
 
@@ -224,11 +250,36 @@ Stores keep larger pages and pace their checkpoints, stale attempts are denied f
 
 Drivers have fixed heaps, followers serve the copies, and a stall buys no long lease. What is left of the tails? What do the variants of the leader's sockets, of races and of the client's loop gain, and how long does a restart of all stores take now?
 
+### The answer
+
+**The tails now follow the time that the host withholds from the leader's machine.** These are single runs of `74532ac59` with stamps, and cost 44 core-hours. No run had a violation.
+
+| Times in ms | Ordinary p50; p99 | `hotEntry` p99 | The header's p50; p99 | Handoff | Floor, loaded; idle | Failed calls |
+|---|---|---|---|---|---|---|
+| The prototype, 15 s | 19; 43 | 70, confirmed | 17; 46 | 3.1 | | 0 |
+| Calm, 90 s; the leader's host withheld 0.7 cores | 25; 107 | 208 | 142; 1,827 | 9.5 | 7.8; 4.9 | 0 |
+| With switches, 130 s; it withheld 0.03 | 21; 98 | 293 | 31; 3,129 | 7.8 | 4.9; 4.6 | 0 |
+
+In seconds in which the leader's machine lost under a quarter of a core, the header's confirmed p50 was mostly 10 to 25 ms. With a whole core lost it was 100 to 1,000. The second run's p99 is the backlog of its first 13 s, which the start had left.
+With the calm leader, a handoff took 5.05 ms at the median and 7.3 on average. A tenth of them followed a holder that had failed, and took 16.6. From a grant to the next attempt, both ways took 2.9 ms, the wait for the durable view 1.9, and the body with its sending 0.4.
+
+After a restart of all stores they listened in 3.5 s, had a leader in 9.3, and committed in 11.5. Ordinary calls were normal 29 s after the start. For 3.5 s only TLS handshakes and compilers ran.
+
+Half of the drivers had the servers' limits on inlining in the calm run, and took 1.14 cores for the others' 1.23. That is one run on unequal hosts, so it is not adopted.
+
 ## The eighth visit
 
 ### The question
 
 Three ports run apart from each other, each on 43 machines. Does a reader of all shares now stay current, through the start and through a frozen leader? Should the leader's second thread read in lumps? And is G1, which has no barrier on reads, better for a store now that its objects lie in large pages?
+
+### The answer
+
+**The hosts were too bad for any of the three runs to count,** with queued p99s of the idle floor of 95 to 196 ms. Three ports at once may have crowded each other's hosts. They are of `2b7e83060`, had three stores each, and cost 68 core-hours. None had a violation, and each showed a weakness.
+
+- **A reader's view stood still for 94 s,** and 5,938 calls failed. The gateways that held all shares had nearly full default heaps, of a quarter of their machines. The default is now half.
+- **After a frozen leader nothing committed for 10 s, and 657,920 calls failed.** The other follower had had a quarter of its time for 20 s. The election took 0.45 s, but the new leader sent that follower a whole checkpoint, as it did for any that was 1,000 entries behind.
+- **The port with G1 on two stores collapsed,** and failed 440,693 calls. Its pauses were 4 to 10 ms, twice a second, and its leader's host withheld a core. The run cannot tell those apart, and Shenandoah stays.
 
 ## The ninth visit
 
