@@ -108,6 +108,7 @@ The directory, groups, shares and what servers know of each other.
 | [one-log-merging](decisions/cluster/one-log-merging.md) | How do groups become one while they serve? | current |
 | [silence](decisions/cluster/silence.md) | Can one table and one timeline replace seven judges of silence? | current |
 | [order-without-clocks](decisions/cluster/order-without-clocks.md) | How are commits in different groups ordered if no clock is trusted? | current |
+| [leaders-rounds](decisions/cluster/leaders-rounds.md) | Who runs the time rounds, so that more ports need only more machines, and what limits a hundred? | current |
 | [rolling-upgrades](decisions/cluster/rolling-upgrades.md) | How does a cluster change its version while it serves? | current |
 | [leaving-old-versions](decisions/cluster/leaving-old-versions.md) | How does a server tell a cluster that has not switched from one that was stopped on old folders? | current |
 | [directory](decisions/cluster/directory.md) | Who knows where groups and shares are, and how do replicas move? | partly replaced |

@@ -51,6 +51,6 @@ A cluster of 92 did not get ready on three cores in three tries, one of them wit
 A store and a gateway still exchange 63 packets a second. By their periods, about 15 are empty feeds, 10 witnesses, 8 announcements and 10 heartbeats, and 13 are the mesh's answers.
 
 - **The empty feeds** go with [hubs-in-step.patch](../store/one-log/hubs-in-step.patch). It is still not applied. With its timing, one call in `HotKeyBacklogTest.anOverloadIsRefusedFairlyAndDoesNotWaitOutItsDeadline` ends as a conflict and not as an overload. That was not traced.
-- **Every lane asks every store for the time,** so today a gateway does work with all stores, and must watch them. Once leaders run the rounds, the relay can also pass on the heartbeats of the stores that a gateway does not use, and the announcements of their groups.
+- **A gateway still watches all stores.** Since [leaders run the time rounds](leaders-rounds.md) it need not: the relay could pass on the heartbeats of the stores that it does not use, and the announcements of their groups. That is not built.
 - **Witnesses would then hear later.** A gateway that got a store's sequence number from a relay would lack its last 300 ms, and not 100. That needs a decision on the promise, and was not made here.
 - The relays' bytes still grow with the square of the gateways. With 80, each gets about 20 KB a second.

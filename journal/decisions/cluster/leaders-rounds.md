@@ -1,0 +1,94 @@
+# Leaders run the time rounds
+
+**Status: current.** It changes who asks and who answers in [order-without-clocks](order-without-clocks.md). [The design](../../../docs/several-groups.md#why-times-follow-real-time) has the rules.
+
+## The problem
+
+Every lane asked every store for the time, twice for each commit. A second group also switched off pacing and the followers' feeds. So an empty second group tripled a busy leader's cost, ten simulated ports sent 6.7 times one port's parcels each, and four real ports collapsed at 137,000 of 234,000 commits a second.
+
+## The options
+
+A prototype without epochs measured these at four ports.
+
+| | Real µs a commit | Simulated parcels a port | Simulated p50 in ms |
+|---|---|---|---|
+| As it was | 857, 912 | 132,000 | 10.3 |
+| Pacing and followers' feeds alone | 861 | 123,600 | 14.4 |
+| Leaders' rounds alone | 767 | | |
+| Pacing and feeds, and lanes ask five keepers | 678 | 71,000 | 14.3 |
+| **Pacing and feeds, and leaders ask five keepers** | **573** | 39,300 | 9.3 |
+| A bound: no rounds, which is unsafe | 451 | 35,000 | 7.2 |
+
+A single sequencer saved 3,800 parcels a port and no latency, and its stalls reached all ports.
+
+## What was built, and where it departs from the prototype
+
+**A vote carries a mark that it is told.** A lane confirms at once only if all votes have that. For anything else it orders a round from a leader. So a way out of the leader that somebody forgets to hold back is slow, and not wrong. Resolves, fetches, lookups and retired groups needed no change in the leader at all.
+
+**A turn's round stays with its lane,** which orders it while the turn queues, and names it in the attempt. The prototype remembered it at the leader, by the transaction's id. But a later call can have the same id, and the message that ends a turn can be lost.
+
+**Stamps are not raised to what has been told.** The prototype's fifth rule did that, so that a keeper which had lost its disk would find any told time in the next batch. It ends a hot group's lag whenever a proposal is told: with commits across groups beside it, `HotHandoffTest` made 279 handoffs where it had 386.
+The rule is now that a round tells only for batches that were proposed before it began. That gives the keeper the same, and the test passes. The model's story of the aborted proposal fails in 185 of 200 plays without it.
+
+**Only a vote that goes by a follower is told while its batch replicates.** Telling every batch at its cut saves a quiet group one round trip. But the told times are then fresher by a replication, and so is the floor of every turn in another group, which leaves less room for a lag.
+Beside a leader that was 10 ms late, the handoffs in two seconds fell to 737, where the test demands 780. Without a gap between rounds there were 760. So a quiet group's commit takes two rounds and a replication in a row, as before.
+
+**A follower is asked to hurry for a view that spans groups.** It used to hurry only for the votes that it passed on. Without that, hot writers who watch three paced groups waited 28 to 30 ms in `FailoverTest`, which allows 25.
+
+**A leader without keepers turns attempts back** after two seconds. Held attempts would have ended as unknown, and now end as refused.
+
+**The set of stores stays, and names its keepers.** Its members still keep the history's sources from being removed, so that code is untouched. The keepers change by the same two versions.
+
+**A wrong guess:** leaders could have asked keepers of 0.5.0 under a lane's mailbox, with no new message. But the mesh routes all lanes by the hub's loop. So lanes keep their rounds until the cluster has switched, and `KeeperRounds` serves both.
+
+**One assumption is new.** The proof for a starting keeper allowed one bad disk for each group. With five keepers in four groups that is nearly all of them, and one store that stayed down after a power cut would have stopped every group. So with fewer keepers than stores, only a minority of them may be away or on old disks.
+
+## Measurements
+
+[SimPorts](leaders-rounds/SimPorts.java) has 20 gateways, three stores and 15,000 commits a second for each port. Its writers were made to count as occasional. Each figure is one run, which repeats exactly.
+
+| Ports | 1 | 2 | 10 |
+|---|---|---|---|
+| Parcels a second for each port, before | 23,200 | 130,900 | 155,600 |
+| Now | 21,300 | 26,800 | 41,300 |
+| Of those, rounds | 0 | 4,450 | 4,930 |
+| Of those, heartbeats, witnesses and announcements | 1,740 | 3,080 | 16,700 |
+| p50 / p99 in ms, before | 7.3 / 10.0 | 8.8 / 11.7 | 22.3 / 28.9 |
+| Now | 6.4 / 9.0 | 9.0 / 11.7 | 9.0 / 11.7 |
+
+Ten ports over one is 1.93 for a goal of 1.25. Without the liveness it is 1.25, so all of the miss is that [every store still speaks to every server](who-watches-whom.md#what-stands-in-the-way).
+
+At four ports, a leader that stood still for 30 ms in every 100 took its own port's p99 to 41 ms, and left the others at 11.5 to 11.7. Such a keeper took the port that it fed to 15, and left the others alone.
+The handoff of 40 writers from all ports, who also watch their own, was 2.07 ms at one port, 2.67 at four, and 3.50 beside the slow leader. That is 1.69 for a goal of 1.1, as such a holder still waits for its other groups.
+
+**The real cost of a busy group beside an empty one was not measured.** [beside.sh](leaders-rounds/beside.sh) is for that, but the machine was so overloaded that one group and two both fell to about 20 commits a second.
+In the simulation the empty group adds 11% to all parcels, and 84% to those that the busy leader's server sends, which were 3,700 a second. A round costs it a packet for each keeper, and votes that have waited for one no longer share the packet of their batch. So its thread probably misses the goal of 1.2. Asking only the quickest majority first has not been tried.
+Idle socket writes were not counted again. They lose only the lanes' idle rounds.
+
+Four ports ran through `machine.sh` in network namespaces with `--fault lose-group`, and without a violation. That machine was too slow to judge the latency. In `KeepersTest`, the loss of any group's stores keeps no commit of another waiting for 15 ms.
+
+Two rolling upgrades from 0.5.0 had seven stores, a gateway and three groups, with `torture load` throughout. The checker found no anomaly in 36,443 and 21,299 transactions. The machine was so busy that calls were refused before, during and after, so these say nothing of stalls. In the simulation, `UpgradeTest` has no failed call.
+
+**Seed 15 of the prototype,** in which a turn never came, was no fault of turns or rounds. Small batches made the batcher of 0.5.0 drop what was due at an appointment and did not fit. That was a `Commit`, whose marks then stayed. The seed passes once the rest is proposed too. bd9da290 had mended it since, and it is trap 242.
+
+The traps 79 to 85 and 300 to 311 plant the model's faults in the code. A named test catches each. Random seeds were not tried on them.
+
+## What limits ten ports, and a hundred
+
+This is arithmetic from the simulation, at 10 to 25 µs for a packet on small machines.
+
+**Ten ports** have 230 servers, of the 256 that are allowed.
+
+- A keeper takes and answers 4,900 questions a second, on its control loop, beside 2,000 heartbeats. That is 15 to 35% of a thread. Since `RoundPace` begins to stretch rounds at 15,000 questions, about 30 ports fit before latency grows.
+- Liveness is two fifths of all parcels, and grows with stores times servers. It costs each store about 3,000 sends a second, and a leader's thread 2,300 announcements.
+- A share that all ports watch makes two followers feed 100 gateways each, which is up to 50,000 packets a second.
+- A resolve logs a fence in every group, so a failover's unknown outcomes load all ports. One lost group stops resolves and changes of the keepers, and one full heap forbids growth everywhere.
+
+**A hundred ports** do not fit. They have 2,300 servers.
+
+- Liveness would be 170,000 parcels a port, which is seven times the work. Gateways must hear only the stores that they use, and a store needs a few witnesses and not all.
+- Keepers would stretch rounds to about 7 ms, which adds about twice that to a commit. A thread of their own, or one round for all leaders of a zone, would lift that.
+- With a hundred groups, some group is without a leader often enough to matter. So resolves must name their groups, and the keepers must change without hearing from all.
+- Every server keeps the whole directory, and polls every group now and then.
+
+Separate clusters have none of these limits, and are the answer for ports that share no transaction.
