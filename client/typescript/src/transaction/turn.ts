@@ -28,6 +28,8 @@ export class Turn {
   #claims: Claim[] = [];
   #number = 0;
   #turnsUsed = 0;
+  #askedLeaseMs = 0;
+  #usedLeaseMs = 0;
   #wasUsedByLastAttempt = false;
   #bodyMs = 0;
   #wayMs = 0;
@@ -134,7 +136,7 @@ export class Turn {
   /** A submit ends the turn at the gateway. */
   onSubmit(): void {
     this.#wasUsedByLastAttempt = this.state === 'held';
-    if (this.#wasUsedByLastAttempt) this.#turnsUsed++;
+    if (this.#wasUsedByLastAttempt) [this.#turnsUsed, this.#usedLeaseMs] = [this.#turnsUsed + 1, this.#askedLeaseMs];
     this.state = 'none';
   }
 
@@ -206,8 +208,11 @@ export class Turn {
   #nextRequest(): { id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number } {
     // Losing under a turn mostly means that the lease was too short. But a move of the share or a new leader does it too, so
     // the time of a long body, which others would feel, grows only as it is measured. The gateway sets the limit.
-    const growth = 2 ** this.#turnsUsed;
-    const leaseMs = this.longMs > 0 ? this.#bodyMs + growth * this.#wayMs : growth * (this.#bodyMs + this.#wayMs);
+    // The stall that has lost the turn may be in the measures too, and must not count twice.
+    const leaseMs = (this.#askedLeaseMs =
+      this.longMs > 0
+        ? this.#bodyMs + 2 ** this.#turnsUsed * this.#wayMs
+        : Math.max(this.#bodyMs + this.#wayMs, 2 * Math.min(this.#usedLeaseMs, this.#limitMs)));
     const leaseMicros = Math.ceil(1000 * Math.min(leaseMs, FOR_EVER_MS));
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);
     this.#hintCountAtAsking = this.calls.shortcuts.hotKeys.hintCount;

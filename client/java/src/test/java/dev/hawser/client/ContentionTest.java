@@ -473,6 +473,24 @@ class ContentionTest extends ClientStory {
         asked();
     }
 
+    @Test
+    void aLostTurnDoublesItsLeaseAndNotTheStallThatLostIt() {
+        int[] runs = {0};
+        client.runAsync(tx -> {
+            loop.freezeMillis(++runs[0] == 2 ? 100 : 0);
+            write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");
+        });
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        gateway.send(grantOf(asked()));
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        ToGateway.AskTurn second = asked();
+        assertThat(second.leaseMicros()).isBetween(200_000L, 230_000L);
+
+        gateway.send(grantOf(second));
+        deny(submitted(), Denial.Reason.CONFLICT, 7);
+        assertThat(asked().leaseMicros()).isEqualTo(2 * second.leaseMicros());
+    }
+
     private ToGateway.AskTurn asked() {
         return gateway.take(ToGateway.AskTurn.class);
     }
