@@ -432,6 +432,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A loop of transactions hangs its process once a share is set aside](a-loop-of-refusals-hangs-node.md) | T6 | hang | fixed |
 | [A store that has caught up is blamed again for the disk that it lost](a-lost-disk-is-counted-twice.md) | none | hang | fixed |
 | [A share's move fills the heaps, and waits for ever](a-move-fills-the-heap.md) | K7 S4 | hang | fixed |
+| [A new leader writes a checkpoint for a follower that lags by seconds](a-new-leader-writes-a-checkpoint-for-a-follower-that-lags.md) | a run on real machines | hang | fixed |
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A server's pause stalls the move of a share](a-pause-stalls-a-move.md) | seed 1000700118 | hang | fixed |
 | [In an unopened share, a Java body that drew a fresh key never committed](a-put-under-a-fresh-key-never-commits-unopened.md) | a tester | hang | fixed |
