@@ -610,6 +610,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
 | [An earlier release calls a newer recovery's file damaged](an-old-release-calls-a-new-recovery-damaged.md) | a trial with mixed releases | broken promise | fixed |
+| [A slow spell that was long over turned a conflict into an overload](an-old-slow-spell-hides-a-conflict.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |

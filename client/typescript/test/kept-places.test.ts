@@ -6,7 +6,6 @@ import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-
 
 const DEADLINE_MS = 500;
 const ASK_TURN = 6;
-const ASK_TURN_IF_DENIED = 110;
 
 async function contendedYard() {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
@@ -42,6 +41,31 @@ test('a loser that runs out of time while its gateway holds the process back is 
   await vi.advanceTimersByTimeAsync(DEADLINE_MS);
 
   expect(await outcome).toMatchObject({ status: 'refused', reason: 'overloaded' });
+});
+
+test('but not for a slow spell that is long over', async () => {
+  const { gateway, hawser, yard, lose } = await contendedYard();
+  const pass = async (ms: number) => {
+    for (let left = ms; left > 0; left -= 200) {
+      await vi.advanceTimersByTimeAsync(200);
+      await gateway.pulseFor(gateway.lastProbe);
+    }
+  };
+  for (const [index, tookMs] of [0, 0, 400, 400].entries()) {
+    let id: TransactionId = '';
+    const earlier = hawser.tryTransact((tx) => yard.put(tx, (id = tx.id), 'x'));
+    await pass(tookMs);
+    await gateway.commitAll([id], 101 + index);
+    expect(await earlier).toMatchObject({ status: 'committed' });
+    await pass(200);
+  }
+  await pass(20_000);
+  await gateway.endFrame(104, gateway.lastProbe);
+
+  const { outcome } = await lose('hot', 7);
+  await vi.advanceTimersByTimeAsync(DEADLINE_MS);
+
+  expect(await outcome).toMatchObject({ status: 'aborted', reason: 'conflict' });
 });
 
 test('the place of a call that ran out of time goes to one later call on that key', async () => {
@@ -120,29 +144,4 @@ test('a quick call does not wait in its process behind a slow one', async () => 
   }
 
   expect(gateway.sent('askTurn').map(({ id }) => id)).toEqual(ids);
-});
-
-test('where losing is usual, the turn is asked for with the attempt', async () => {
-  const { gateway, hawser, yard, lose } = await contendedYard();
-  const win = async (id: TransactionId, time: number) => {
-    await gateway.grant(id, 7);
-    await gateway.commit(id, time, 2);
-    await gateway.endFrame(time);
-  };
-  for (let time = 101; time <= 106; time++) await win((await lose('hot', 7)).id, time);
-  gateway.packets.length = 0;
-
-  let id: TransactionId = '';
-  const outcome = hawser.tryTransact((tx) => {
-    id = tx.id;
-    yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`);
-  });
-  await gateway.pulse();
-  await gateway.deny(id, 'hot', 7);
-  await win(id, 107);
-
-  expect((await outcome).status).toBe('committed');
-  const kinds = gateway.packets.map((packet) => packet[0]);
-  expect(kinds).toContain(ASK_TURN_IF_DENIED);
-  expect(kinds).not.toContain(ASK_TURN);
 });

@@ -48,9 +48,9 @@ export class Admission {
     return this.#forecast.stoodMs > TUNING.staleViewMs;
   }
 
-  /** Whether all the process's calls are slow at present, whichever keys they use. */
-  get isCongested(): boolean {
-    return this.hasBacklog || this.#limiter.isHeldBack || this.#limiter.wasSlow;
+  /** Tells whether all the process's calls have been slow in about the last so many ms, whichever keys they use. */
+  wasCongestedWithin(ms: number): boolean {
+    return this.hasBacklog || this.#limiter.isHeldBack || this.#limiter.wasSlowWithin(ms);
   }
 
   /** Whether a new call must wait before its body runs. On a view that stands still it runs all the same, as it may not need a fresh one. */

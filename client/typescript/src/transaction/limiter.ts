@@ -43,9 +43,9 @@ export class Limiter {
     return Math.min(this.#limit, this.#ceiling);
   }
 
-  /** Whether most attempts of the last interval took longer than is allowed. */
-  get wasSlow(): boolean {
-    return this.#lastIntervalWasSlow;
+  /** Tells whether most attempts of the last interval took longer than is allowed, unless that ended long before so many ms ago. */
+  wasSlowWithin(ms: number): boolean {
+    return this.#lastIntervalWasSlow && performance.now() - this.#slowAtMs < ms + TUNING.slowSpellMs;
   }
 
   get isHeldBack(): boolean {

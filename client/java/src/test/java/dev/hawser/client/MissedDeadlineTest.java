@@ -30,6 +30,22 @@ class MissedDeadlineTest extends ClientStory {
     }
 
     @Test
+    void soItIsInAQuietProcessWhoseLastCommitsWereSlowLongAgo() {
+        int time = 100;
+        for (int tookMillis : new int[] {1, 1, 400, 400}) {
+            var earlier = rewriteSlot("!");
+            Attempt attempt = submitted();
+            loop.passMillis(tookMillis);
+            commit(attempt, ++time);
+            assertThat(done(earlier)).isInstanceOf(Outcome.Committed.class);
+            loop.passMillis(200);
+        }
+        loop.passMillis(60_000);
+
+        aRivalThatKeepsTheKeyIsAConflict();
+    }
+
+    @Test
     void aViewThatStandsStillIsNoConflict() {
         gateway.keepsViewFresh = false;
         var call = rewriteSlot("!");

@@ -274,7 +274,7 @@ final class Diagnosis {
                 || calls.viewLacksAnOverdueCommit()
                 || (obstacle == AbortReason.NOTHING_CHANGED && !call.waitCheck().isConfirmed())) {
             return staleView();
-        } else if (obstacle == AbortReason.CONFLICT && calls.admission.isCongested()) {
+        } else if (obstacle == AbortReason.CONFLICT && calls.admission.wasCongestedFor(call.pass)) {
             return refusedByAdmission();
         }
         return obstacle != null
