@@ -459,6 +459,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A server whose disk hangs answers no admin command](hung-disk-silences-admin.md) | H5 | hang | fixed |
 | [Large commits starve small ones](large-commits-starve-small-ones.md) | K23 | hang | fixed |
 | [A request of the largest size ends every session that repeats it](largest-request-ends-every-session.md) | C14 T12 | hang | fixed |
+| [After leaping past the start of a follower's log, a new leader asks about every entry](leaps-past-the-start-of-a-log-end-in-probes.md) | a tester | hang | fixed |
 | [A long list of shares costs a slow process its session](long-reply-taken-for-silence.md) | K19 | hang | fixed |
 | [Many consumers of a large object stall the feed](many-consumers-of-a-large-object-stall-the-feed.md) | none | hang | fixed |
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |

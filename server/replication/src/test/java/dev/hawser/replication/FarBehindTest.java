@@ -18,7 +18,7 @@ class FarBehindTest {
         cluster.network().isolate(3);
         cluster.commit(1_500);
 
-        loseLeaderAndCatchUp(3);
+        assertThat(loseLeaderAndCatchUp(3)).noneMatch(Message.Offer.class::isInstance);
     }
 
     @Test
@@ -31,10 +31,24 @@ class FarBehindTest {
         }
         cluster.commit(1_500);
 
+        assertThat(loseLeaderAndCatchUp(1)).noneMatch(Message.Offer.class::isInstance);
+    }
+
+    /** The leaps then pass the start of the log, so it gets a checkpoint. */
+    @Test
+    void oneMostOfWhoseEntriesWereNeverCommittedIsNotAskedAboutEach() {
+        cluster.commit(5);
+        cluster.network().isolate(1);
+        for (int lost = 0; lost < 16; lost++) {
+            cluster.node(1).propose(0, 20);
+            cluster.runMillis(5);
+        }
+        cluster.commit(1_500);
+
         loseLeaderAndCatchUp(1);
     }
 
-    private void loseLeaderAndCatchUp(int behind) {
+    private List<Message> loseLeaderAndCatchUp(int behind) {
         cluster.awaitLeader().kill();
         cluster.network().heal();
         List<Network.Packet> sent = cluster.network().watch();
@@ -42,9 +56,9 @@ class FarBehindTest {
         cluster.commit(5);
         cluster.awaitCaughtUp(behind);
 
-        assertThat(sent).noneMatch(packet -> packet.message() instanceof Message.Offer);
         assertThat(sent)
                 .filteredOn(packet -> packet.message() instanceof Message.Mismatch)
                 .hasSizeBetween(1, 50);
+        return sent.stream().map(Network.Packet::message).toList();
     }
 }
