@@ -297,6 +297,7 @@ The build, and the code as a whole.
 | [checking-the-promises-12](runs/0.6.0/checking-the-promises-12.md) | Does it keep them with a hot key, the new rule for overload and the followers' count? |
 | [cost-of-the-fixes](runs/0.6.0/cost-of-the-fixes.md) | What do the fixes and the generated codecs cost in speed? |
 | [trying-what-is-stored](runs/0.6.0/trying-what-is-stored.md) | Do the packed history, the files of the directory and colocations survive damage, upgrades and restores? |
+| [trying-calls-turns-and-gateways](runs/0.6.0/trying-calls-turns-and-gateways.md) | Do the lent loop, the new turns and the gateways keep their promises through faults and an upgrade? |
 | [trying-http-and-tokens](runs/0.6.0/trying-http-and-tokens.md) | What did a stranger find in HTTP's ids and listings, in revocations and in the chart? |
 | [trying-archives-quotas-and-python](runs/0.6.0/trying-archives-quotas-and-python.md) | What did a second reader find in archives, quotas, `changes --from`, HTTP's new writes and Python, and what held? |
 | [trying-what-counts-as-committed](runs/0.6.0/trying-what-counts-as-committed.md) | Does any request miss a commit that a follower has confirmed, and what did a second reader find in turns and shadows? |

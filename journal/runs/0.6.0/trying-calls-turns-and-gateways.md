@@ -8,7 +8,7 @@ The machine's 32 cores had a load of 85 to 190, so these runs say nothing of spe
 
 Five connections shared two loops against a real server, with epoll and with NIO, on Java 17 and 25. One body or callback in 25 to 40 misbehaved. It slept or spun for about the stand-in's patience, interrupted its thread at once or later, threw an `Error`, or blocked on a call of its own or another connection. Callbacks also connected, and closed their own connection.
 
-In four runs, the stored sum equalled the 30,925 commits that were told. About a quarter of all callbacks ran on a lent thread, with the right class loader. No watcher overlapped itself, `close` never waited out a limit, and no thread was left. Pauses of 5 s struck two such programs in the same seconds, so they were the server's or the machine's.
+In four runs, the stored sum equalled the 30,925 commits that were told. About a quarter of all callbacks ran on a lent thread, with the right class loader. No watcher overlapped itself, `close` never waited out a limit, and no thread was left. Pauses of 5 s struck two such programs in the same seconds, so they were the server's or the machine's. One of 9 s in an earlier run was not traced.
 
 Spring's transactions and virtual threads were not run.
 
