@@ -147,7 +147,7 @@ record Archive(Hawser hawser, String name, Path folder) {
     /** The line of a queue's item has only the queue's key. And an export says of a reference only whether its share exists. */
     private static boolean holds(JsonEntry entry, Change.Put object) {
         CollectionKey collection = entry.collection();
-        boolean hasItsKey = collection != null && collection.kind() == CollectionKind.QUEUE
+        boolean hasItsKey = (collection != null && collection.kind() == CollectionKind.QUEUE)
                 ? collection.range().contains(object.key())
                 : object.key().equals(entry.key());
         return hasItsKey
