@@ -401,6 +401,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
 | [The directory is in no account of the heap](the-directory-is-not-counted.md) | none | crash | fixed |
 | [The log that a leader keeps for a fetching follower is not counted](the-log-for-a-fetching-follower-is-not-counted.md) | none | crash | fixed |
+| [The log that is kept for a fetching follower leaves no room for the next checkpoint](the-log-for-a-fetching-follower-leaves-no-room-for-a-checkpoint.md) | a test | crash | fixed |
 | [An empty server takes two clusters' servers for twins](two-clusters-servers-pass-for-twins.md) | none | crash | fixed |
 | [Reading records with unknown fields fills the client's heap](unknown-fields-fill-the-heap.md) | C7 L3 | crash | fixed |
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |

@@ -292,9 +292,13 @@ final class Checkpointer {
                 Math.min(newest.sizeBytes(), newest.sizeBytes() / 2 + machine.roomForLongerLog() / 4));
     }
 
-    /** If the heap has little room, a follower is overtaken sooner, and the leader then slows its log for it. */
+    /**
+     * If the heap has little room, a follower is overtaken sooner, and the leader then slows its log for it. Some room is left for the time
+     * in which the next checkpoint is written, since the heap then holds more log, and the old versions of what that changes.
+     */
     private long servingThresholdBytes() {
         long usualBytes = thresholdBytes();
-        return usualBytes + Math.min((SERVING_LOG_FACTOR - 1) * usualBytes, machine.roomForLongerLog());
+        long roomBytes = Math.max(0, machine.roomForLongerLog() - newest.sizeBytes() / 2);
+        return usualBytes + Math.min((SERVING_LOG_FACTOR - 1) * usualBytes, roomBytes);
     }
 }
