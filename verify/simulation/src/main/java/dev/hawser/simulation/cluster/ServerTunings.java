@@ -98,15 +98,19 @@ final class ServerTunings {
         return usual.withLimits((int) dice.scaled(1, 1_000), (int) dice.scaled(1, 10_000), (int) dice.scaled(1, 10_000))
                 .withBeat(dice.scaled(Micros.ofMillis(2), Micros.ofSeconds(10)))
                 .withTail(anyTime(dice), (int) dice.scaled(1, 1 << 24))
-                .withAffinity(new AffinitySettings(
-                        anyTime(dice),
-                        dice.between(0, 100) / 100.0,
-                        dice.oneOf(0, 1, 1_000),
-                        AffinitySettings.DEFAULT.dearBytes()))
+                .withAffinity(drawAffinity(dice))
                 .withTailBudget(dice.scaled(1, 1 << 30))
                 .withOldCopies(dice.scaled(1 << 10, 1 << 30))
                 .withTurns(anyTime(dice), anyTime(dice))
                 .withRetentions(anyTime(dice), anyTime(dice));
+    }
+
+    /** In a quarter of the draws, every process that holds anything is dear to move. */
+    private static AffinitySettings drawAffinity(Dice dice) {
+        long steadyMicros = anyTime(dice);
+        int tolerancePercent = dice.between(0, 100);
+        long dearBytes = tolerancePercent % 4 == 0 ? 1 : AffinitySettings.DEFAULT.dearBytes();
+        return new AffinitySettings(steadyMicros, tolerancePercent / 100.0, dice.oneOf(0, 1, 1_000), dearBytes);
     }
 
     private static long anyTime(Dice dice) {
