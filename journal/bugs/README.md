@@ -370,6 +370,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Reading a long list over HTTP crashes the gateway](a-long-list-over-http-crashes-the-gateway.md) | none | crash | fixed |
 | [One NUL in a container's number stops the PostgreSQL mirror for good](a-nul-in-a-commit-stops-the-mirror-for-good.md) | none | crash | fixed |
 | [A recovery fills the disks with history that was given up](a-recovery-fills-the-disks-with-history.md) | a-recovery-fills-the-disks-with-history | crash | fixed |
+| [A replica that closes during the history's tick crashes its server](a-replica-that-closes-crashes-the-history.md) | none | crash | fixed |
 | [A restart fills the disks with history that was given up](a-restart-fills-the-disks-with-history.md) | none | crash | fixed |
 | [A packet in whose middle a session rests is in no account](a-resting-packet-is-in-no-account.md) | none | crash | fixed |
 | [A follower with a slow disk runs out of memory](a-slow-disk-crashes-a-follower.md) | none | crash | fixed |

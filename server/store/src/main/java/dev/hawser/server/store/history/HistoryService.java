@@ -26,6 +26,7 @@ import dev.hawser.server.peers.ToHistory;
 import dev.hawser.server.peers.ToServer;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -533,7 +534,8 @@ public final class HistoryService {
             trouble = whyDropped.getAndSet("");
             troubleUntilTick = ticks + TROUBLE_TICKS;
         }
-        Map<Integer, AtomicBoolean> examined = new TreeMap<>(unexamined);
+        // A TreeMap would count the entries first, and throw if a replica closed before it had copied them.
+        Map<Integer, AtomicBoolean> examined = new HashMap<>(unexamined);
         examined.values().removeIf(hasRecorded -> !hasRecorded.get());
         backlog.drain();
         keepWithinRoom();
