@@ -41,7 +41,15 @@ Beside a leader that was 10 ms late, the handoffs in two seconds fell to 737, wh
 
 **A wrong guess:** leaders could have asked keepers of 0.5.0 under a lane's mailbox, with no new message. But the mesh routes all lanes by the hub's loop. So lanes keep their rounds until the cluster has switched, and `KeeperRounds` serves both.
 
-**One assumption is new.** The proof for a starting keeper allowed one bad disk for each group. With five keepers in four groups that is nearly all of them, and one store that stayed down after a power cut would have stopped every group. So with fewer keepers than stores, only a minority of them may be away or on old disks.
+**One assumption is new.** The proof for a starting keeper allowed one bad disk for each group. With five keepers that is most of them. So with fewer keepers than stores, only a minority of them may be on bad disks. These are the choices, for a power cut of nine stores in three groups, after which one store stays down, and its group with it.
+
+| Bad keepers that are allowed for | The store is no keeper | It is a keeper | What can break row 10 |
+|---|---|---|---|
+| One for each group, as in 0.5.0 | All stops | All stops | Nothing new |
+| **A minority** | The other groups serve | All stops | Three bad disks |
+| A minority, less those that are away | They serve | They serve | Two old disks and a keeper that is away |
+
+The last was built first, and was wrong: a server that is only away must never count against safety. Its price is [a stop](../../bugs/a-keeper-restarts-beside-a-lost-group.md).
 
 ## Measurements
 

@@ -94,23 +94,54 @@ class KeepersTest {
         assertThat(writers.longestWaitMillis()).isLessThan(15);
     }
 
-    /** The missing keeper's group stays down, so the others can learn the time only from each other. */
-    @Test
-    void aColdStartWithoutOneServesTheOtherGroupsInOrder() {
-        story.cluster.jumpClock(story.leaderOf("share2").process(), Micros.ofSeconds(60));
-        long earlier = commit("share2");
-        int missing = first.keepers().stream()
-                .filter(storesOf(3)::contains)
-                .findFirst()
-                .orElseThrow();
-        story.cluster.servers().forEach(SimulatedServer::cutPower);
+    /** The missing store's group stays down, so the keepers can learn the time only from each other. */
+    @ParameterizedTest
+    @CsvSource({"5, false", "9, true"})
+    void aColdStartWithoutOneStoreServesTheOtherGroupsInOrder(int keepers, boolean isKeeper) {
+        askFor(keepers);
+        story.passMillis(200);
+        SimulatedServer missing = storeOfTheThirdGroup(isKeeper);
+        long earlier = commitAfterALeap();
 
-        story.cluster.servers().stream()
-                .filter(server -> server.id() != missing)
-                .forEach(SimulatedServer::start);
-        story.passMillis(10_000);
+        coldStartWithout(missing);
 
         assertThat(commit("share0")).isGreaterThan(earlier);
+    }
+
+    /** Two of the others may be on old disks, and may have been the majority of a round with the missing one. */
+    @Test
+    void aColdStartWithoutOneOfFiveKeepersCommitsNothingUntilItsGroupIsBack() {
+        SimulatedServer missing = storeOfTheThirdGroup(true);
+        long earlier = commitAfterALeap();
+
+        coldStartWithout(missing);
+        assertThat(add("share0")).isInstanceOf(Outcome.Refused.class);
+
+        missing.start();
+        story.passMillis(10_000);
+        assertThat(commit("share0")).isGreaterThan(earlier);
+        story.recoverAndJudge(client);
+    }
+
+    private SimulatedServer storeOfTheThirdGroup(boolean isKeeper) {
+        List<Integer> keepers = operator.awaitStatus(ClusterStatus::settled).keepers();
+        return story.cluster.server(storesOf(3).stream()
+                .filter(id -> keepers.contains(id) == isKeeper)
+                .findFirst()
+                .orElseThrow());
+    }
+
+    private long commitAfterALeap() {
+        story.cluster.jumpClock(story.leaderOf("share2").process(), Micros.ofSeconds(60));
+        return commit("share2");
+    }
+
+    private void coldStartWithout(SimulatedServer missing) {
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        story.cluster.servers().stream()
+                .filter(server -> !server.equals(missing))
+                .forEach(SimulatedServer::start);
+        story.passMillis(10_000);
     }
 
     @ParameterizedTest
@@ -173,9 +204,13 @@ class KeepersTest {
         return new ArrayList<>(first.groups().get(group).wanted());
     }
 
-    private long commit(String share) {
-        Outcome<?> outcome = story.await(
+    private Outcome<?> add(String share) {
+        return story.await(
                 client.hawser().runAsync(tx -> client.share(share).counter("n").add(tx, 1)));
+    }
+
+    private long commit(String share) {
+        Outcome<?> outcome = add(share);
         assertThat(outcome).isInstanceOf(Outcome.Committed.class);
         return ((Outcome.Committed<?>) outcome).time();
     }
