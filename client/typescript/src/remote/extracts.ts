@@ -262,7 +262,11 @@ export class Extracts {
     );
     const needs = former.map(([need]) => need);
     const allHold = this.#takeAll(needs, await Promise.all(answers));
-    if (allHold) this.#renewedFor = 0;
+    if (allHold) {
+      // What is stale from now on starts the tries anew. Keeping its answer would cost each further busy key a round trip.
+      this.#renewedFor = 0;
+      this.#isWhollyRenewed = false;
+    }
     return allHold;
   }
 

@@ -213,7 +213,10 @@ public final class Extracts {
             }
         }
         if (isRenewal && allHold) {
+            // What is stale from now on starts the tries anew. Keeping its answer would cost each further busy key a
+            // round trip.
             renewedFor = 0;
+            isWhollyRenewed = false;
         }
         return allHold;
     }
