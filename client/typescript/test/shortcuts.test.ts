@@ -146,6 +146,23 @@ describe('a turn on a hot key', () => {
     expect(leader.takeAll('have').at(-1)?.view).toBe(110);
   });
 
+  test('goes by a shortcut again soon after that has lacked a share, as it may during a move', async () => {
+    const { gateway, leader, rewriteSlot } = await hotYard();
+    await rewriteSlot();
+    leader.take('askTurn');
+    leader.unavailable = [YARD];
+    await pass(250);
+    gateway.take('askTurn');
+
+    leader.unavailable = [];
+    for (let time = 101; time <= 103; time++) {
+      await gateway.say(end(time));
+      await pass(450);
+    }
+
+    expect(leader.take('askTurn')).toMatchObject({ rank: 100 });
+  });
+
   test('moves at its rank to a shortcut with the new shares, if its queue is long', async () => {
     const { gateway, leader, rewriteSlot } = await hotYard();
     await rewriteSlot();

@@ -45,7 +45,7 @@ export interface Surroundings {
   onView(): void;
   onAnswer(answer: ShortcutAnswer): void;
   onFailed(shortcut: Shortcut): void;
-  onOtherEra(shortcut: Shortcut): void;
+  closeUntilNextTick(shortcut: Shortcut): void;
 }
 
 /** An early grant that came before the other shares had reached its view. */
@@ -222,7 +222,7 @@ export class Shortcut {
       case 'pulse':
         return this.#onPulse(message);
       case 'bookmarks':
-        if (!around.connection.bookmarks.noteFromShortcut(message.bookmarks)) around.onOtherEra(this);
+        if (!around.connection.bookmarks.noteFromShortcut(message.bookmarks)) around.closeUntilNextTick(this);
         return;
       case 'fragment':
         return this.#hold(message.data.length);
@@ -294,7 +294,8 @@ export class Shortcut {
     this.#isProbeOut = false;
     this.around.connection.onAnsweredElsewhere();
     this.isReady = unavailable.length === 0;
-    if ((!this.isReady && this.carried.size > 0) || this.#holdsTooMuch) this.around.onFailed(this);
+    if (this.#holdsTooMuch) this.around.onFailed(this);
+    else if (!this.isReady && this.carried.size > 0) this.around.closeUntilNextTick(this);
   }
 
   #collect({ section: { share, kind: content, data } }: Incoming<'framePart'>): void {

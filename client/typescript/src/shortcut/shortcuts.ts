@@ -234,8 +234,8 @@ export class Shortcuts implements Surroundings {
     this.#close(shortcut);
   }
 
-  /** That is usual just after an election, and no fault of the address. So it is dialled again at the next tick. */
-  onOtherEra(shortcut: Shortcut): void {
+  /** Ends a shortcut for a reason that is no fault of its address, such as an election or the move of a share. */
+  closeUntilNextTick(shortcut: Shortcut): void {
     this.#restsUntilMs.set(shortcut.gateway, performance.now());
     this.#close(shortcut);
   }
@@ -247,7 +247,7 @@ export class Shortcuts implements Surroundings {
       const hasWon =
         shortcut.gateway === this.#namedLeader.gateway && performance.now() < this.#namedLeader.isNewUntilMs;
       if (hasWon || this.isIdleAtFollower(shortcut)) continue;
-      if (shortcut.shares.some((share) => this.#groupOf.get(share) === group)) this.onOtherEra(shortcut);
+      if (shortcut.shares.some((share) => this.#groupOf.get(share) === group)) this.closeUntilNextTick(shortcut);
     }
   }
 
