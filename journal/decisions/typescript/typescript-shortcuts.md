@@ -21,3 +21,9 @@ It now has the design of the [Java client](../client/shortcut.md), class for cla
 `hot-key.test.ts` has six Node processes take numbers from one object on three real servers, and kills the object's leader. In its first run, on a busy machine, they made 397 commits, 62 to 68 each. Every process used a shortcut
 before the kill. After it, the three that were not connected to the new leader's server did. With a fault planted in `Intake`, which trimmed 2 ms too much, the test failed: 404 commits were confirmed, on 353 numbers.
 We have not measured the handoff of TypeScript processes across machines.
+
+## Two tests of shortcuts that failed
+
+**A shortcut that lacks a share is dialled again at the next tick,** in both clients. During a move, the gateway on the new leader's server could name the share in a pulse while a turn was under way. The process then left that address alone for 2 to 4 s. In `MovingShareTest` one writer of eight went the long way for 3.7 s, and all made about 122 commits in a quarter of a second. Now all are on the shortcut within 0.75 s, and make 130.
+
+**`hot-key.test.ts` needs a machine that is not starved.** It failed again with three of six processes on shortcuts, at a load of over 100 on 32 cores. At such a load we printed its progress every two seconds. The writers mostly made 5 to 20 commits a second, and a key gets hot only above 20 requests a second. So shortcuts were used in bursts, and all six counts crept past the test's 25 together. 79dd86aae did the same, and both timed out. At a load of about 60 the test passed in 10 s. In the run of 79dd86aae the lead of two other groups also moved after `status` had said that the cluster was settled. Either could give three of six, and we do not know which did. The test is unchanged.
