@@ -573,6 +573,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a recovery, `restore --shares` rewrites dead references](a-share-restore-after-a-recovery-rewrites-dead-references.md) | none | broken promise | fixed |
 | [`restore --shares` into a healthy group fails while any other group is down](a-share-restore-needs-every-group.md) | none | broken promise | fixed |
 | [A stall of a second let a page's delete overtake its put](a-short-stall-lets-a-delete-overtake-its-put.md) | a tester | broken promise | fixed |
+| [A server that stalls for two seconds stops a restore or an import](a-short-stall-stops-a-restore.md) | none | broken promise | fixed |
 | [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |

@@ -31,6 +31,9 @@ public final class BulkWriter {
     private static final int MOST_IN_FLIGHT = 32;
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
 
+    /** A server that stalls under the load seems to be away, as does one that fails over. Both are back within so many rests. */
+    private static final int MOST_RESTS_IN_AN_OUTAGE = 10;
+
     /** Says that a unique index has refused a transaction. */
     public static final class DuplicateException extends IllegalStateException {
         private static final long serialVersionUID = 1;
@@ -143,13 +146,31 @@ public final class BulkWriter {
             }
         }
         LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
-        turnedAway.forEach(call -> requireCommitted(start(call.work)));
+        turnedAway.forEach(call -> requireCommitted(runAlone(call.work)));
+    }
+
+    private Call runAlone(Work work) {
+        Call call = start(work);
+        for (int rests = 1; rests < MOST_RESTS_IN_AN_OUTAGE && metOutage(call); rests++) {
+            LockSupport.parkNanos(REST_AFTER_OVERLOAD.toNanos());
+            call = start(work);
+        }
+        return call;
+    }
+
+    private static boolean metOutage(Call call) {
+        try {
+            return call.outcome.join() instanceof Outcome.Refused<Boolean> refused
+                    && refused.reason() == RefusalReason.UNAVAILABLE;
+        } catch (CompletionException failed) {
+            return false;
+        }
     }
 
     private static boolean metOverload(Call call) {
         try {
             return call.outcome.join() instanceof Outcome.Refused<Boolean> refused
-                    && refused.reason() == RefusalReason.OVERLOADED;
+                    && (refused.reason() == RefusalReason.OVERLOADED || refused.reason() == RefusalReason.UNAVAILABLE);
         } catch (CompletionException failed) {
             return failed.getCause() instanceof UnavailableException;
         }
