@@ -17,4 +17,4 @@ On five real cores, `peak --gateways 2 --scale 0.01 --rate 5 --writers 4 --fault
 **Fix of the early refusals.** [One rule](../decisions/client/refusing-by-the-queue.md) that goes by the call's deadline. An attempt that finds no room in a gateway is sent again.
 `OverloadTest.aNewLeaderThatTakesEightSecondsToComeUpToSpeedFailsNoCall` replays the seconds of that run, and `BusyStoresTest.norIfItsSuccessorIsSlowForSecondsAndTheLanesRunOutOfRoom` has the gateway's part.
 
-**What is left.** With that rule, a frozen leader on 46 slow machines still [failed 282,765 calls](../runs/0.6.0/real-machines.md#faults). No ordinary call failed in the first three seconds, but the successor stayed under the offered rate for twenty. That needs a cheaper leader, and only a benchmark shows it.
+**What is left.** With that rule, a frozen leader on 46 slow machines still [failed 282,765 calls](../runs/0.6.0/real-machines.md#faults). No ordinary call failed in the first three seconds, but the successor stayed under the offered rate for twenty. With a cheaper leader no ordinary call failed in one run, and 11,279 calls failed in another, whose hosts were bad and whose header was failing before the strike. Only a benchmark shows it.

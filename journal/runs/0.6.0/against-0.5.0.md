@@ -10,3 +10,15 @@
 | `storm --computed` (8, 5), thousands a second | 100 | 42; 43; 42 | 46; 27; 45 |
 
 The new code pays for keeping a connection's writes in order, which cost `moves` 13% in a trial, and for packing the history. These short runs also lie within the first 90 s, in which each follower's shadow takes about a third of a core. We did not separate the three.
+
+## The second work on speed
+
+`79dd86aae` and `b02c5132b` took turns in the same way. **A lone commit and computed updates gained a fifth, and `moves` nothing that three runs can show.** The port's gains came from turns, copies and checkpoints, which `moves` hardly has.
+
+| | Goal | `79dd86aae` | `b02c5132b` |
+|---|---|---|---|
+| `moves` (12, 8), thousands a second | 250 | 99; 128; 120 | 116; 115; 125 |
+| Servers' µs for each | 17 | 57; 43; 47 | 43; 44; 39 |
+| `moves --clients 4` (12, 6), thousands a second | 350 | 155; 157; 151 | 160; 159; 161 |
+| `moves --writers 1` (8, 4), p50 in ms | The best peer's | 1.19; 1.16; 1.35 | 0.96; 0.96; 0.92 |
+| `storm --computed` (8, 5), thousands a second | 100 | 48; 48; 46 | 56; 55; 58 |

@@ -1,6 +1,6 @@
 # The port on 46 machines
 
-A *visit* is one set of rented machines, whose hosts differ from the last set's. [The last table](#where-the-time-goes-now) is the current one.
+A *visit* is one set of rented machines, whose hosts differ from the last set's. [The ninth visit](#the-ninth-visit) has the current table.
 
 ## The first visit
 
@@ -286,3 +286,53 @@ Three ports run apart from each other, each on 43 machines. Does a reader of all
 ### The question
 
 Where does the time go now, in five minutes with default settings? What do a frozen leader, a rolling restart and a restart of all stores cost at the full rate?
+
+### The answer
+
+**On bad hosts the header still fails, and that takes the slack of everything else.** These are single runs of `b5a1630c7` with default settings, and none had a violation. The idle floor's queue had a p99 of 42 ms in the calm run, so that run counts, as a miss. The limit is counted as in the first visit.
+
+| Times in ms | The limit | The prototype, before; after | Hawser, 300 s |
+|---|---|---|---|
+| Commits a second; failed calls | | | 59,931; 22,720 |
+| An ordinary call until confirmed, p50 | 7 | | 28 |
+| Until visible, p99 | 27 | 96; 238 | 2,195 |
+| The handoff, on a floor of 5.6 idle and 12.3 loaded | 4.2 | 6.0; 7.3 | 16.6 |
+| The header until visible, p99 | 42 | 303; 360 | never; 11,735 failed |
+
+An ordinary call waited on average for 53 ms in its process's queue, 44 for its answer and 11 for the watcher's frame.
+
+| Machine | Computing | Kernel | Awaiting the disk | Withheld | Idle | MB/s to disk | Threads' cores: running + awaiting a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Store 1 | 27% | 29% | 3% | 6% | 35% | 59 | store 0.53 + 0.23, lane 0.43 + 0.22, objects 0.33 + 0.12, sockets 0.19 + 0.19, disk-history 0.16 + 0.08, disk-log 0.08 + 0.12, disk-checkpo 0.07 + 0.04 |
+| Store 2 | 15% | 17% | 4% | 19% | 44% | 59 | objects 0.33 + 0.05, store 0.26 + 0.06, disk-history 0.16 + 0.03, lane 0.15 + 0.05, disk-log 0.07 + 0.04, disk-checkpo 0.06 + 0.02 |
+| Store 3 | 16% | 19% | 4% | 12% | 47% | 59 | store 0.35 + 0.06, objects 0.31 + 0.04, disk-history 0.16 + 0.03, lane 0.14 + 0.05, disk-log 0.08 + 0.04, disk-checkpo 0.07 + 0.02 |
+| The median gateway | 13% | 25% | 0% | 11% | 48% | 0 | lane 0.40 + 0.10 |
+| The busiest gateway | 24% | 25% | 0% | 11% | 37% | 0 | lane 0.47 + 0.19, copies 0.23 + 0.06 |
+| The median driver | 24% | 21% | 0% | 12% | 40% | 0 | client 0.71 + 0.43, folder 0.13 + 0.08, bench-pacer 0.09 + 0.13, bench-backgroun 0.08 + 0.05, Shenandoah GC T 0.06 + 0.03 |
+| The busiest driver | 31% | 23% | 0% | 7% | 37% | 0 | client 0.88 + 0.51, folder 0.16 + 0.10, bench-backgroun 0.10 + 0.06, bench-pacer 0.10 + 0.15, Shenandoah GC T 0.07 + 0.05, worker 0.05 + 0.11, C2 CompilerThre 0.05 + 0.01 |
+
+Stores took 4.9 cores.
+Gateways took 10.1 cores.
+Drivers took 24.6 cores.
+
+| Each driver's calls, in ms | Half of the drivers | 90% | The last |
+| --- | --- | --- | --- |
+| Confirmed p50 | 26 | 46 | 76 |
+| Visible p99 | 1,065 | 3,883 | 8,847 |
+
+| The slowest drivers | Visible p99 | Its generator's p99 | Cores | Withheld | In its worst second |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 8,847 | 34.3 | 1.3 | 46% | 76% |
+| 8 | 5,210 | 21.5 | 1.2 | 46% | 69% |
+| 18 | 3,883 | 3.9 | 1.2 | 12% | 46% |
+
+**Why the last were last.** The two slowest drivers lost 46% of their time to their hosts, and each follower lost up to three cores for seconds on end. The header's queue never emptied. The entries queued too, and their turns then filled the leader's lane, which took 0.43 cores where it had taken 0.24.
+
+With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that run counts neither way. After a restart of all stores they had a leader in 9.7 s and committed in 11.9, so putting begun handshakes first gained nothing that shows.
+
+### What stands in the way
+
+1. **The handoff is 2.5 to 3 times the prototype's,** and the header needs under 10 ms. A third of it is the tail: holders that are late, and a leader's machine that loses cores.
+2. **Our own load doubles the floor.** Gateways and clients send as many packets as the prototype's, but take three times its processor time.
+3. **Entries take their turns by the shortcut.** That wins on calm hosts, and we suspect that it feeds a second stable state on bad ones, as it did in the fourth visit.
+4. A successor drains a backlog at about 80,000 commits a second, so each second that is lost takes three to make up.
