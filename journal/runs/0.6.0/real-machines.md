@@ -328,11 +328,11 @@ Drivers took 24.6 cores.
 
 **Why the last were last.** The two slowest drivers lost 46% of their time to their hosts, and each follower lost up to three cores for seconds on end. The header's queue never emptied. The entries queued too, and their turns then filled the leader's lane, which took 0.43 cores where it had taken 0.24.
 
-With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that run counts neither way. After a restart of all stores they had a leader in 9.7 s and committed in 11.9, so putting begun handshakes first gained nothing that shows.
+With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that run counts neither way. After a restart of all stores they had a leader in 9.7 s and committed in 11.9, so putting begun handshakes first gained nothing that shows. We gave the machines back before a rolling restart had ended, and have no figure for it. The visit cost 84 core-hours.
 
 ### What stands in the way
 
 1. **The handoff is 2.5 to 3 times the prototype's,** and the header needs under 10 ms. A third of it is the tail: holders that are late, and a leader's machine that loses cores.
 2. **Our own load doubles the floor.** Gateways and clients send as many packets as the prototype's, but take three times its processor time.
-3. **Entries take their turns by the shortcut.** That wins on calm hosts, and we suspect that it feeds a second stable state on bad ones, as it did in the fourth visit.
+3. **Queued entries fill the leader's lane.** We suspected their turns by the shortcut, as in the fourth visit. With those going by the gateways, the lane took 0.21 cores, but the handoff was 16.2 ms as before, and 126,415 calls failed. That is one run of 120 s on the same machines, in which one follower lost 37% of its time and a view stood still for 42 s. So the shortcut stays.
 4. A successor drains a backlog at about 80,000 commits a second, so each second that is lost takes three to make up.
