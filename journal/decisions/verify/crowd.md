@@ -128,3 +128,10 @@ The load went on for six more minutes without a fault. In most half minutes the 
 
 We do not know why those calls went on failing, since we did not keep the members' logs. The rate is that of five or six services. The cut made 315 views stale, about 70 of which stayed so after it had healed, and 64 until the load ended 37 s later. By then sessions on at least seven gateways were 42 to 48 s behind, so the cut is the cause, and the restart is not. Their tunnels may have been slow to return, or it is a fault of ours. Every copy did become current after the load.
 The times are those at which the faults were ordered, and the cut and its healing each took 5 s to reach all machines. Unlike the rehearsal's, this cut spared the stores.
+
+# On a thousand machines
+
+## The question
+
+On 500 machines, a fifth of the processes that had been cut off stayed stale, and the members' logs were not kept. Does 0.6.0 keep every promise through five calm minutes and four faults, with each of the 3,150 processes in a JVM of its own? Is every view fresh within 5 s of a healing, and what is each class's p99 beside the floor?
+One machine cannot hold 3,150 JVMs. We rehearsed on one, with 64 processes, TLS, and a network namespace for each of 14 machines. That had no violation, and all 314 unknown outcomes were resolved.

@@ -76,8 +76,7 @@ log_processor() {
 }
 
 configure_server() {
-  settings=(--id "$id" "${secured[@]}" "--set=monitor.listen=0.0.0.0:$MONITOR_PORT"
-    "--set=memory=$((machine_mib / 2 > 10240 ? 10240 : machine_mib / 2))m" "${settings[@]}")
+  settings=(--id "$id" "${secured[@]}" "--set=monitor.listen=0.0.0.0:$MONITOR_PORT" "${settings[@]}")
   for i in "${!stores[@]}"; do settings+=(--seed "$((i + 1))=${stores[i]}:$PORT"); done
   ((id <= ${#stores[@]})) || settings+=(--set=roles=gateway)
 }
