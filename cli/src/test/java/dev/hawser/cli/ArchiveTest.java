@@ -105,11 +105,12 @@ class ArchiveTest {
             assertThatThrownBy(() -> hawser.run(tx -> loaded.add(tx, 1))).hasMessageContaining("archiv");
             hawser("backup", "-c", cluster.addresses(), backup).succeeded();
 
+            assertThat(archive(cluster, "--id", id + 1).failed()).contains("has the id " + id + ", and was left alone");
             archive(cluster, "--id", id).succeeded();
             assertThat(onlyFile()).content().hasLineCount(1).contains("\"value\":8");
 
             Ran.restoreAndReopen(cluster.addresses(), backup, "--shares", CALL);
-            assertThat(archive(cluster, "--id", id).succeeded()).contains("is gone");
+            assertThat(archive(cluster, "--id", id).succeeded()).contains("is gone", "was left alone");
             assertWritable(cluster.connect());
         }
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {

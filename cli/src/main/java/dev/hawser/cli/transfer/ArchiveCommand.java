@@ -47,13 +47,8 @@ public final class ArchiveCommand extends PrintingCommand {
         try (Hawser hawser = cluster.builder().deadline(Export.PATIENCE).connect()) {
             var archive = new Archive(hawser, name, folder);
             int id = idIn(hawser);
-            if (id == 0) {
-                List<Path> earlier = archive.files();
-                if (earlier.isEmpty()) {
-                    throw new IllegalArgumentException("There is no such share as '%s', and %s has no archive of it."
-                            .formatted(Cells.of(name), folder));
-                }
-                out().println("'%s' is gone, and has been archived as %s.".formatted(name, earlier));
+            if (id == 0 || (wantedId != null && wantedId != id)) {
+                reportEarlier(archive.files(), id);
                 return 0;
             }
             archive.rehearse(id);
@@ -70,11 +65,22 @@ public final class ArchiveCommand extends PrintingCommand {
         }
     }
 
-    /** Returns 0 if the share is gone. */
+    /** A file does not hold its share's id, so a wrong id cannot be told from the repeat of a run that has ended. */
+    private void reportEarlier(List<Path> files, int presentId) {
+        String state = presentId == 0
+                ? "'%s' is gone, or has never existed.".formatted(Cells.of(name))
+                : "'%s' has the id %d, and was left alone. Any share that had the id %d under that name is gone."
+                        .formatted(Cells.of(name), presentId, wantedId);
+        if (files.isEmpty()) {
+            throw new IllegalArgumentException("%s The folder %s has no archive of that name.".formatted(state, folder));
+        }
+        out().println("%s The earlier archives of that name are %s.".formatted(state, files));
+    }
+
+    /** Returns 0 if no share has the name. */
     private int idIn(Hawser hawser) {
         try {
-            int id = hawser.locate(name).id();
-            return wantedId == null || wantedId == id ? id : 0;
+            return hawser.locate(name).id();
         } catch (NoSuchShareException gone) {
             return 0;
         }
