@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-[docs/torture.md](../../../docs/torture.md) says what it does. Every figure here is from a shared 32-core machine at a load average of 45 to 120.
+[The manual](../../../docs/verification.md#torture) says what it does. Every figure here is from a shared 32-core machine at a load average of 45 to 120.
 
 ## Decisions
 

@@ -72,7 +72,8 @@ public final class ArchiveCommand extends PrintingCommand {
                 : "'%s' has the id %d, and was left alone. Any share that had the id %d under that name is gone."
                         .formatted(Cells.of(name), presentId, wantedId);
         if (files.isEmpty()) {
-            throw new IllegalArgumentException("%s The folder %s has no archive of that name.".formatted(state, folder));
+            throw new IllegalArgumentException(
+                    "%s The folder %s has no archive of that name.".formatted(state, folder));
         }
         out().println("%s The earlier archives of that name are %s.".formatted(state, files));
     }
