@@ -125,7 +125,7 @@ test('every sample in docs/typescript.md is in this folder or in the React examp
     .join('\n');
   const samples = [...read('../../../../docs/typescript.md').matchAll(/^`{3}tsx?\n(.*?)^`{3}/gms)];
 
-  expect(samples).toHaveLength(9);
+  expect(samples).toHaveLength(8);
   for (const [, sample] of samples) expect(code).toContain(sample);
 });
 
