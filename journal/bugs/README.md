@@ -408,6 +408,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
+| [`status` never says that the cluster has settled while a stalling store rests](a-cluster-never-settles-while-a-store-rests.md) | none | hang | fixed |
 | [A consumer loses its place in a long line](a-consumer-loses-its-place-in-a-long-line.md) | none | hang | fixed |
 | [A burst of clients passes for a failed disk](a-crowd-of-clients-stops-the-replicas-for-good.md) | none | hang | fixed |
 | [A crowd of consumers gets no page for minutes](a-crowd-of-consumers-gets-no-page.md) | none | hang | fixed |

@@ -50,6 +50,18 @@ In the two runs after that, nothing moved under load, on hosts that withheld up 
 
 Three stores that all lost half of their time moved the lead in the simulation, as a leader's latest reports were compared with its followers' averages, which lag. Its own average must now be clearly worse too, and a store that stalls is not judged by its round trips.
 
+## When all hosts are bad
+
+On a machine that withheld a third of its time from all three stores, the leads moved every 4 to 35 s. A follower's figure covered 1.6 s, so one of them nearly always had a good moment. And a leader counted as calm while it was no worse than the others, so the guard against a second move did nothing.
+
+| Change | What it gains in `StarvedClusterTest` |
+|---|---|
+| A follower is expected to do as in its last half minute, if that was worse than its last seconds | With losses of 0 to 65%, drawn anew every 3 s, one group made 17 moves in five minutes, and three made 42. With this and the next change only the first spell costs a move |
+| Each move multiplies the evidence for the next by 8, up to 64, until the store has been calm for 10 s | Where each new leader is starved after 6 s, every round cost a move. Six rounds now cost at most two |
+| Stalls move nothing while no group has work | An idle cluster keeps its layout |
+
+The first two were not measured apart in the story with spells. The same runs showed that [the status disagreed with the planner](../../bugs/a-cluster-never-settles-while-a-store-rests.md).
+
 ## What it does not do
 
 - A busy leader whose round trips are only two or three times its followers' keeps the lead until the load falls.

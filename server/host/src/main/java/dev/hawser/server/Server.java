@@ -618,6 +618,7 @@ public final class Server {
                                 heap.report(),
                                 ofReplicas.stream().map(CompletableFuture::join).toList(),
                                 steps,
+                                List.copyOf(control.slowLeaders().resting()),
                                 history == null ? HistoryReport.NONE : history.report(),
                                 held,
                                 lastMinute,

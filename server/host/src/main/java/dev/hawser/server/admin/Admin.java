@@ -171,7 +171,7 @@ public final class Admin {
                         answer.after(replies -> answer.accept(new StatusDigest(
                                         directory,
                                         replies,
-                                        control.slowLeaders()::isSlow,
+                                        control.slowLeaders().resting(),
                                         group -> control.paths()
                                                 .leaders()
                                                 .group(group)

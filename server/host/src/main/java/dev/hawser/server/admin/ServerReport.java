@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param certificateProblem empty unless its certificate has expired, its new files cannot be used, or it cannot renew its keys for tokens
+ * @param slowStores those that it would have lead nothing. It is null in release 0.5.0
  * @param heldRevocations those that it enforces though the directory has not recorded them. Release 0.5.0 leaves it out
  * @param activity what its gateway's sessions have done in the last minute. It is null in release 0.5.0, which also leaves the sizes out
  * @param gateway null if it is no gateway
@@ -43,6 +44,7 @@ public record ServerReport(
         Heap.Report heap,
         List<ReplicaReport> replicas,
         List<Placer.PastStep> steps,
+        @Nullable List<Integer> slowStores,
         HistoryReport history,
         List<Revocation> heldRevocations,
         @Nullable ActivityReport activity,

@@ -39,7 +39,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one status of the directory and the servers' replies. */
@@ -59,7 +58,7 @@ final class StatusDigest {
 
     private final Directory directory;
     private final Map<Integer, Survey.Reply> replies;
-    private final IntPredicate isSlow;
+    private final Set<Integer> slowHere;
     private final IntPredicate lacksKeepers;
     private final List<Paths.Cut> cuts;
     private final Set<Rooms.Misfit> misfits;
@@ -69,13 +68,13 @@ final class StatusDigest {
     StatusDigest(
             Directory directory,
             Map<Integer, Survey.Reply> replies,
-            IntPredicate isSlow,
+            Set<Integer> slowHere,
             IntPredicate lacksKeepers,
             List<Paths.Cut> cuts,
             Rooms rooms) {
         this.rooms = rooms;
         misfits = rooms.misfits();
-        this.isSlow = isSlow;
+        this.slowHere = slowHere;
         this.lacksKeepers = lacksKeepers;
         this.cuts = cuts;
         this.directory = directory;
@@ -129,7 +128,6 @@ final class StatusDigest {
                 .anyMatch(server -> directory.layout().groups().stream()
                         .anyMatch(group -> group.leaving().contains(server.id())));
         Set<Integer> up = replies.keySet();
-        Set<Integer> slow = up.stream().filter(isSlow::test).collect(Collectors.toSet());
         StoreSet stores = directory.layout().storeSet();
         return !discarding
                 && !directory.layout().merges().isUnderWay()
@@ -144,8 +142,16 @@ final class StatusDigest {
                 && directory.shares().moving().isEmpty()
                 && directory.colocations().membersIn(directory.shares()).noneMatch(directory::isStray)
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
-                && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slow, misfits))
+                && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slowStores(), misfits))
                         .isEmpty();
+    }
+
+    /** Servers may judge differently, and only the directory's leader moves leads. So its judgement counts, if it has told it. */
+    private Set<Integer> slowStores() {
+        return Optional.ofNullable(replies.get(groups.get(Directory.GROUP).leader()))
+                .map(reply -> reply.report().slowStores())
+                .map(Set::copyOf)
+                .orElse(slowHere);
     }
 
     private List<Integer> groupsWithNowhereToGo(ServerEntry server) {

@@ -40,6 +40,12 @@ public final class SlowLeaders {
 
     private static final int BUSY_TICKS = 300;
 
+    /** A group without commits still logs its time, in fewer bytes than this between two announcements. */
+    private static final int TIMEKEEPING_BYTES = 48;
+
+    /** A group is at work if it has logged more than that for a quarter of its last announcements. They are the bits of a number. */
+    private static final int WORKING_ANNOUNCEMENTS = Integer.SIZE / 4;
+
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
 
     /** A group's latest announcement, and by how much its slow spells outweigh the others lately. */
@@ -50,6 +56,7 @@ public final class SlowLeaders {
     private final LongSupplier nowMicros;
     private final Map<Integer, Pace> byGroup = new TreeMap<>();
     private final Map<Integer, Long> busyUntilMicrosByGroup = new TreeMap<>();
+    private final Map<Integer, Integer> workBitsByGroup = new TreeMap<>();
     private volatile Set<Integer> resting = Set.of();
     private volatile long restsUntilMicros = Long.MIN_VALUE;
 
@@ -62,6 +69,11 @@ public final class SlowLeaders {
     /** Any thread may ask this. */
     public boolean isSlow(int server) {
         return resting.contains(server) && isAnySlow();
+    }
+
+    /** Returns the servers that should lead nothing. Any thread may ask this. */
+    public Set<Integer> resting() {
+        return isAnySlow() ? resting : Set.of();
     }
 
     boolean isAnySlow() {
@@ -86,7 +98,15 @@ public final class SlowLeaders {
         return nowMicros.getAsLong() < busyUntilMicrosByGroup.getOrDefault(group, Long.MIN_VALUE);
     }
 
+    /** Tells whether any group has had steady work lately. Otherwise a move would help next to nobody. */
+    boolean isAnyAtWork() {
+        return workBitsByGroup.values().stream().anyMatch(bits -> Integer.bitCount(bits) >= WORKING_ANNOUNCEMENTS);
+    }
+
     public void heard(int server, ToServer.Leading leading) {
+        workBitsByGroup.keySet().removeIf(paths.leaders()::isRetired);
+        int hasWorked = leading.loggedBytes() > TIMEKEEPING_BYTES ? 1 : 0;
+        workBitsByGroup.merge(leading.group(), hasWorked, (bits, last) -> bits << 1 | last);
         if (leading.loggedBytes() >= BUSY_BYTES) {
             busyUntilMicrosByGroup.put(leading.group(), nowMicros.getAsLong() + silence.microsOf(BUSY_TICKS));
         }
