@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One server of a {@link LocalCluster}, through all its restarts. Any thread may call it. */
 public final class ServerProcess {
+    private static final int HISTOGRAM_TRIES = 5;
     private static final Duration READY_TIMEOUT = Duration.ofSeconds(90);
     private static final int STOP_TIMEOUT_SECONDS = 30;
     private static final int HTTP_TIMEOUT_MILLIS = 10_000;
@@ -85,15 +86,20 @@ public final class ServerProcess {
     /** Returns the size of all reachable objects. Counting them pauses the server, so do it outside a measurement. */
     public long liveHeapBytes() {
         try {
-            Process jcmd = new ProcessBuilder(Jdk.newest().tool("jcmd").toString(), "" + pid(), "GC.class_histogram")
-                    .redirectErrorStream(true)
-                    .start();
-            String histogram = new String(jcmd.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            var total = Pattern.compile("Total +\\d+ +(\\d+)").matcher(histogram);
-            if (!total.find()) {
-                throw new IOException("jcmd did not count the heap: " + histogram);
+            String histogram = "";
+            // A JVM that is busy collecting may answer with no histogram at all.
+            for (int tries = 0; tries < HISTOGRAM_TRIES; tries++) {
+                Process jcmd = new ProcessBuilder(
+                                Jdk.newest().tool("jcmd").toString(), "" + pid(), "GC.class_histogram")
+                        .redirectErrorStream(true)
+                        .start();
+                histogram = new String(jcmd.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                var total = Pattern.compile("Total +\\d+ +(\\d+)").matcher(histogram);
+                if (total.find()) {
+                    return Long.parseLong(total.group(1));
+                }
             }
-            return Long.parseLong(total.group(1));
+            throw new IOException("jcmd did not count the heap: " + histogram);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }
