@@ -264,7 +264,7 @@ test('a slot in doubt is drawn as that, and the rest of the map stays live', asy
 
   await expect.poll(() => cy.lastMove()).toContain(`${moved![1]} Confirmed`);
   expect(await cy.seesAt(moved![1], to)).toBe(true);
-  expect(await cy.page.locator('.map .doubt').count()).toBe(1);
+  await expect.poll(() => cy.page.locator('.map .doubt').count()).toBe(1);
   const others = [...(await ada.boxesIn(CUSTOMS))].filter(([place]) => place !== doubtful![0] && place !== moved![0]);
   expect([...(await cy.boxesIn(CUSTOMS))]).toEqual(others);
 
