@@ -2,19 +2,23 @@ import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { createInterface } from 'node:readline';
 import { fileURLToPath } from 'node:url';
-import { expect, onTestFinished, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
+import { WebSocket } from 'ws';
+import { encode } from '../src/wire/to-gateway.js';
 import { useCluster } from './support/cluster.js';
 
-const cluster = useCluster('replicated');
+const cluster = useCluster('with-gateway');
+const PATIENTLY = { timeout: 180_000 };
+vi.setConfig({ testTimeout: 600_000 });
 
 type Progress = { commits: number; verdictsByShortcut: number };
 type Report = { taken: { number: number; holder: string; time: number }[]; notApplied: string[]; faults: string[] };
-type Status = { settled: boolean; groups: { group: number; leader: number }[] };
+type Status = { groups: { group: number; leader: number }[] };
 
 /** Runs support/writer.mjs, which uses the built package, in a process of its own. */
-function startWriter(name: string, addresses: string[]) {
+function startWriter(...words: string[]) {
   const program = fileURLToPath(new URL('support/writer.mjs', import.meta.url));
-  const child = spawn(process.execPath, [program, name, ...addresses], { stdio: ['pipe', 'pipe', 'inherit'] });
+  const child = spawn(process.execPath, [program, ...words], { stdio: ['pipe', 'pipe', 'inherit'] });
   onTestFinished(() => void child.kill());
   const exited = once(child, 'close');
   const lines = createInterface(child.stdout)[Symbol.asyncIterator]();
@@ -33,6 +37,24 @@ function startWriter(name: string, addresses: string[]) {
   };
 }
 
+/**
+ * A key is hot while different processes ask for twenty turns a second, and the writers ask only as fast as this machine commits. So
+ * this asks for turns at a fixed pace, and ends each at once.
+ */
+async function keepHot(): Promise<void> {
+  let socket!: WebSocket;
+  const hawser = await cluster.connect({ shortcuts: 'never', openSocket: (url) => (socket = new WebSocket(url)) });
+  await hawser.open('desk');
+  const claims = [{ share: hawser.snapshot().copies.get('desk')!.id, span: 'numbers\x01next', mode: 'write' }] as const;
+  const terms = { turn: 1, rank: 0n, leaseMicros: 1000, longMicros: 0, patienceMicros: 1_000_000, label: '', claims };
+  const timer = setInterval(() => {
+    if (socket.readyState !== WebSocket.OPEN) return;
+    const id = hawser.newTransactionId();
+    socket.send(Buffer.concat([encode({ kind: 'askTurn', id, ...terms }), encode({ kind: 'endTurn', id })]));
+  }, 20);
+  onTestFinished(() => clearInterval(timer));
+}
+
 test("Node processes take numbers from one object by shortcuts, through its leader's failover, and every answer is true", async () => {
   const auditor = await cluster.connect();
   const [desk] = await auditor.create(['desk', 'left', 'right']);
@@ -41,26 +63,29 @@ test("Node processes take numbers from one object by shortcuts, through its lead
   const { group } = await auditor.locate('desk');
   const groupsOfOthers = [(await auditor.locate('left')).group, (await auditor.locate('right')).group];
   expect(groupsOfOthers, 'the shares that need an excerpt').not.toContain(group);
-  // Until then the lead may still be on its way to its own store.
-  await expect.poll(async () => (await auditor.admin<Status>('status')).settled).toBe(true);
-  const { leader } = (await auditor.admin<Status>('status')).groups.find((one) => one.group === group)!;
+  await Promise.all([keepHot(), keepHot()]);
 
-  // Each is given one of the two other servers, so the first leader is a shortcut away from all, and the next from half.
-  const others = cluster.addresses.split(',').filter((_, i) => i + 1 !== leader);
-  const writers = [0, 1, 2, 3, 4, 5].map((i) => startWriter(`writer${i}`, [others[i % 2]!]));
-  const gainsFromNow = async () => {
+  // Any store may lead at any time. Six writers are always a shortcut away from it, and one is on its server.
+  const stores = [await cluster.ask('address 1'), await cluster.ask('address 2'), await cluster.ask('address 3')];
+  const writers = [
+    ...[0, 1, 2, 3, 4, 5].map((i) => startWriter(`far${i}`, cluster.addresses, 'stays')),
+    ...stores.map((store, i) => startWriter(`near${i}`, store)),
+  ];
+  const allCommitAndSixByShortcuts = async () => {
     const before = await Promise.all(writers.map((writer) => writer.progress()));
-    return (figure: keyof Progress) =>
-      Promise.all(writers.map(async (writer, i) => (await writer.progress())[figure] - before[i]![figure]));
+    const leastGain = async (figure: keyof Progress, some: typeof writers) =>
+      Math.min(...(await Promise.all(some.map(async (one, i) => (await one.progress())[figure] - before[i]![figure]))));
+    await expect.poll(() => leastGain('commits', writers), PATIENTLY).toBeGreaterThan(25);
+    await expect.poll(() => leastGain('verdictsByShortcut', writers.slice(0, 6)), PATIENTLY).toBeGreaterThan(25);
   };
-  const countAbove = async (least: number, gains: Promise<number[]>) => (await gains).filter((n) => n > least).length;
 
-  let gains = await gainsFromNow();
-  await expect.poll(() => countAbove(25, gains('verdictsByShortcut'))).toBe(6);
+  await allCommitAndSixByShortcuts();
+  let leader = 0;
+  const findLeader = async () =>
+    (await auditor.admin<Status>('status')).groups.find((one) => one.group === group)?.leader ?? 0;
+  await expect.poll(async () => (leader = await findLeader())).toBeGreaterThan(0);
   await cluster.ask(`kill ${leader}`);
-  gains = await gainsFromNow();
-  await expect.poll(() => countAbove(25, gains('commits'))).toBe(6);
-  await expect.poll(() => countAbove(25, gains('verdictsByShortcut'))).toBeGreaterThanOrEqual(3);
+  await allCommitAndSixByShortcuts();
 
   const progress = await Promise.all(writers.map((writer) => writer.progress()));
   const reports = await Promise.all(writers.map((writer) => writer.finish()));

@@ -15,7 +15,9 @@ describe('on a real cluster', () => {
   async function missAPut(share: string) {
     const [[late, proxy], other] = [await cluster.connectByProxy(), await cluster.connect()];
     const slots = (await late.create(share)).map<string>('slots');
-    await other.open(share);
+    // A server's first commit may take longer than a process bears silence.
+    const moves = (await other.open(share)).counter('moves');
+    await other.transact((tx) => moves.add(tx, 1));
     proxy.hold('toProcess');
     await other.transact((tx) => slots.put(tx, 'a', 'box'));
     return { late, proxy, slots };

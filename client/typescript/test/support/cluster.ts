@@ -7,7 +7,7 @@ const ANSWER = /^= (.*)/;
 const PATIENT: ConnectOptions = { deadlineMs: 60_000 };
 
 /** Keeps a real cluster for the tests of one file. ClusterFixture.java has the kinds, and the commands of each. */
-export function useCluster(kind: 'plain' | 'secured' | 'replicated') {
+export function useCluster(kind: 'plain' | 'secured' | 'replicated' | 'with-gateway') {
   let program: JavaProgram;
   const cluster = {
     addresses: '',

@@ -1,5 +1,5 @@
 // A process that takes numbers from one object until its input ends, and then prints all that it was told as JSON.
-// Its arguments are its name and the gateways' addresses.
+// Its arguments are its name, a gateway's address, and 'stays' if its main session may go nowhere else.
 import { setTimeout as sleep } from 'node:timers/promises';
 import { Hawser } from '@hawser/client';
 import { WebSocket } from 'ws';
@@ -7,7 +7,7 @@ import { Reader } from '../../dist/kernel/reader.js';
 import { readBookmark } from '../../dist/wire/bookmark.js';
 import { decodePacket } from '../../dist/wire/to-process.js';
 
-const [name, ...addresses] = process.argv.slice(2);
+const [name, address, stays] = process.argv.slice(2);
 const SHORTCUT_HELLO = 111;
 const BOOKMARKS_OF_HELLO = 41;
 const report = { taken: [], notApplied: [], faults: [] };
@@ -29,7 +29,8 @@ function openSocket(url) {
   let isShortcut;
   socket.send = (packet) => {
     isShortcut ??= isShortcutHello(packet);
-    send(packet);
+    if (stays && !isShortcut && new URL(url).host !== address) socket.terminate();
+    else send(packet);
   };
   socket.on('message', (packet) => {
     if (isShortcut)
@@ -38,7 +39,7 @@ function openSocket(url) {
   return socket;
 }
 
-const hawser = await Hawser.connect(addresses, { openSocket, deadlineMs: 60_000 });
+const hawser = await Hawser.connect(address, { openSocket, deadlineMs: 60_000 });
 const [desk, left, right] = await hawser.open(['desk', 'left', 'right']);
 const [numbers, holders] = [desk.map('numbers').withShape({ next: 'number' }), desk.map('holders', 'integer')];
 const sides = [left, right].map((share) => share.counter('weight'));

@@ -24,15 +24,16 @@ public final class ClusterFixture {
     private ClusterFixture() {}
 
     /**
-     * Takes {@code plain} or {@code secured} for one server in this process, {@code replicated} for three apart, or {@code
-     * secured-port} and the console's folder for the demo's port on three secured ones.
+     * Takes {@code plain} or {@code secured} for one server in this process, {@code replicated} for three apart, {@code
+     * with-gateway} for those and a fourth that is only a gateway, or {@code secured-port} and the console's folder for the demo's port on three secured ones.
      */
     public static void main(String[] args) throws Exception {
         switch (args[0]) {
             case "plain" -> servePlain();
             case "secured" -> serveSecured();
             case "secured-port" -> serveSecuredPort(Path.of(args[1]));
-            default -> serveReplicated();
+            case "with-gateway" -> serveReplicated(ClusterPlan.servers(3).gateways(1));
+            default -> serveReplicated(ClusterPlan.servers(3));
         }
     }
 
@@ -68,11 +69,12 @@ public final class ClusterFixture {
         }
     }
 
-    private static void serveReplicated() throws Exception {
-        try (var cluster = LocalCluster.start(ClusterPlan.servers(3).groups(6).jvmOptions("-Xmx512m"));
+    private static void serveReplicated(ClusterPlan plan) throws Exception {
+        try (var cluster = LocalCluster.start(plan.groups(6).jvmOptions("-Xmx512m"));
                 Hawser hawser = Hawser.connect(cluster.addresses());
                 var contender = new Contender(hawser)) {
             converse(cluster.addresses(), words -> switch (words[0]) {
+                case "address" -> cluster.server(Integer.parseInt(words[1])).address();
                 case "contend" -> contender.start();
                 case "applied" -> contender.applied();
                 case "finish" -> new ObjectMapper().writeValueAsString(contender.finish());
