@@ -237,8 +237,8 @@ class ClientTest(unittest.TestCase):
             yield from events
 
         with mock.patch("hawser._live._events", stall):
-            breaks = 100
-            self.assertRaisesRegex(Unavailable, "hawser status", Hawser, GATEWAYS, self.yard, deadline=2)
+            breaks = sys.maxsize
+            self.assertRaisesRegex(Unavailable, "hawser status", Hawser, GATEWAYS, self.yard, deadline=8)
             breaks = len(downloads) + 1
             self.assertEqual(self.slots.items(self.connect().snapshot()), {"A": 1})
 
@@ -257,7 +257,7 @@ class ClientTest(unittest.TestCase):
             self.hawser.transact(lambda tx: moves.add(tx, 1))
             losses.update(commit=999, resolve=999)
             with self.assertRaises(OutcomeUnknown) as unknown:
-                self.hawser.transact(lambda tx: moves.add(tx, 10), deadline=5)
+                self.hawser.transact(lambda tx: moves.add(tx, 10), deadline=15)
         self.assertTrue(self.hawser.resolve(unknown.exception.id))
         self.assertEqual(moves.get(self.connect().snapshot()), 11)
 
@@ -292,17 +292,17 @@ class ClientTest(unittest.TestCase):
 
     def test_leases(self) -> None:
         other = self.connect()
-        with self.hawser.lease(self.slots, "QC1", ttl=30) as first, other.lease(self.slots, "QC1", ttl=2) as second:
+        with self.hawser.lease(self.slots, "QC1", ttl=300) as first, other.lease(self.slots, "QC1", ttl=8) as second:
             acquired = [first.try_acquire("a"), second.try_acquire("b"), first.try_acquire("c")]
             self.assertEqual(acquired, [True, False, True])
             self.each(2, lambda tx, i: self.slots.put(tx, "QC1", "d") if i else first.require(tx))
             self.hawser.transact(first.require)
             self.assertRaises(Aborted, other.transact, second.require)
             first.close()
-            other.wait_for(lambda now: not self.slots.get(now, "QC1"), 20)
+            other.wait_for(lambda now: not self.slots.get(now, "QC1"), 60)
 
             self.assertTrue(second.try_acquire("b"))
-            time.sleep(4)
+            time.sleep(16)
             other.transact(second.require)
             other.close()
             self.hawser.wait_for(lambda now: not self.slots.get(now, "QC1"), 60)

@@ -59,6 +59,9 @@ class ArchiveTest {
                             () -> loadUntilRefused(hawser, loaded, left), task -> new Thread(task).start()))
                     .limit(8)
                     .toList();
+            while (loaded.get(hawser.snapshot()) == 0) {
+                Thread.sleep(1);
+            }
 
             assertThat(archive(cluster).succeeded()).contains("Archived");
             long confirmed = cranes.stream().mapToLong(CompletableFuture::join).sum();

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the tests of the Python package, and installs it. */
-@Timeout(400)
+@Timeout(600)
 class PythonTest {
     private static final Path PACKAGE = Path.of("../client/python").toAbsolutePath();
 

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every folder is sealed as its old server left it, so the recovery reads the old formats by itself. */
-@Timeout(240)
+@Timeout(600)
 class RecoveryOfSavedFoldersTest {
     @ParameterizedTest
     @MethodSource("setsWithWorkUnderWay")

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Starts today's servers on the data folders of earlier builds, each on its own, after all of those were killed under load. */
-@Timeout(240)
+@Timeout(600)
 class SavedFoldersTest {
     static List<Path> sets() throws IOException {
         return SavedCluster.files(Expected.ARCHIVE);

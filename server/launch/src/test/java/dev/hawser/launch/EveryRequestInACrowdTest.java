@@ -175,7 +175,7 @@ class EveryRequestInACrowdTest {
         String path = row.route().substring(row.route().indexOf('/'));
         boolean posts = row.route().startsWith("POST");
 
-        Set<Object> statuses = atOnce(HTTP_CALLERS, () -> {
+        Callable<Set<Object>> caller = () -> {
             byte[] body = row.arguments()
                     .replace("ID", service.newTransactionId().toString())
                     .replace("POSITION", position)
@@ -192,9 +192,9 @@ class EveryRequestInACrowdTest {
             } finally {
                 http.disconnect();
             }
-        });
+        };
 
-        assertThat(statuses).containsAnyOf(200, 201).isSubsetOf(200, 201, 429, 503);
+        HttpCrowd.assertSomeGet(Set.of(200, 201), () -> atOnce(HTTP_CALLERS, caller));
     }
 
     /** JSON has six characters for each of these, so the list of 7 MB is a text of 42. */

@@ -45,9 +45,7 @@ public final class Suite {
                 Integer.getInteger("workers", Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
         var suite = new Suite(Path.of("").toAbsolutePath(), workers, System.out);
         boolean isGreen = suite.run(Pattern.compile(records ? "" : String.join("|", arguments)), Times.read(TIMES));
-        if (records) {
-            suite.measured.write(TIMES);
-        }
+        suite.measured.write(records ? TIMES : Path.of("target/test-logs/times.txt"));
         System.exit(isGreen ? 0 : 1);
     }
 

@@ -19,7 +19,8 @@ class TortureCommandTest {
         Path elle = folder.resolve("history.edn");
         Path history = folder.resolve("history");
 
-        // How soon unknowns resolve is a matter of speed, which is for runs on known machines.
+        // How soon unknowns resolve, and whether the load is borne, are matters of speed. BackToNormalTest demands
+        // those.
         int exitCode = torture(
                 "--duration=15s",
                 "--seed=1",
@@ -27,6 +28,7 @@ class TortureCommandTest {
                 "--rate=30",
                 "--resolve-within=90s",
                 "--patience=90s",
+                "--busy-machine",
                 "--keep=" + folder,
                 "--elle=" + elle);
 

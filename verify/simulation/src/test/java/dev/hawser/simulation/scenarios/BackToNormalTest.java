@@ -96,6 +96,17 @@ class BackToNormalTest {
     }
 
     @Test
+    void afterOneStoreWasFrozenWhileAnotherWasMute() {
+        Predicate<String> mute = stores.get(2).host()::equals;
+        stores.get(0).process().pause(Micros.ofSeconds(5));
+        Runnable heal = story.cluster.network().sever(mute, mute.negate(), Direction.OUTWARDS);
+        story.passMillis(6_000);
+        heal.run();
+
+        assertNormalSoon();
+    }
+
+    @Test
     void afterAStoreHasComeBackWithAnEmptyDisk() {
         SimulatedServer store = story.leaderOf("share0");
         store.swapDisk(new SimulatedDisk(dice.fork()));
