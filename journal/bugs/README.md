@@ -319,6 +319,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a restore, an earlier moment is shown as empty](the-past-before-a-restore-is-made-up.md) | none | wrong answer | fixed |
 | [After a restore, the status counts the old cluster's age as history](the-status-counts-a-backups-age-as-history.md) | a review | wrong answer | fixed |
 | [The wire format took a refusal for final, though an earlier copy may have committed](the-wire-format-misleads-about-a-refusal.md) | none | wrong answer | fixed |
+| [Three of five time keepers on old disks put a commit below a confirmed one](three-old-disks-misorder-commits.md) | none | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy](throw-is-believed-on-a-stale-copy.md) | C6 | wrong answer | fixed |
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
 | [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
@@ -518,7 +519,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
-| [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | open |
+| [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [An overloaded Java process ran every body, filled its heap and collapsed](a-late-loop-is-flooded-with-runs.md) | none | broken promise | fixed |
 | [A page's later write overtook its put](a-later-typescript-write-overtakes-a-put.md) | a tester | broken promise | fixed |

@@ -41,15 +41,37 @@ Beside a leader that was 10 ms late, the handoffs in two seconds fell to 737, wh
 
 **A wrong guess:** leaders could have asked keepers of 0.5.0 under a lane's mailbox, with no new message. But the mesh routes all lanes by the hub's loop. So lanes keep their rounds until the cluster has switched, and `KeeperRounds` serves both.
 
-**One assumption is new.** The proof for a starting keeper allowed one bad disk for each group. With five keepers that is most of them. So with fewer keepers than stores, only a minority of them may be on bad disks. These are the choices, for a power cut of nine stores in three groups, after which one store stays down, and its group with it.
+**One assumption was new, and is [gone again](#whole-groups-as-keepers).** The proof for a starting keeper allowed one bad disk for each group. With five keepers that is most of them. So with fewer keepers than stores, only a minority of them was allowed to be on bad disks. These were the choices, for a power cut of nine stores in three groups, after which one store stays down, and its group with it.
 
 | Bad keepers that are allowed for | The store is no keeper | It is a keeper | What can break row 10 |
 |---|---|---|---|
 | One for each group, as in 0.5.0 | All stops | All stops | Nothing new |
-| **A minority** | The other groups serve | All stops | Three bad disks |
+| A minority | The other groups serve | All stops | Three bad disks |
 | A minority, less those that are away | They serve | They serve | Two old disks and a keeper that is away |
 
-The last was built first, and was wrong: a server that is only away must never count against safety. Its price is [a stop](../../bugs/a-keeper-restarts-beside-a-lost-group.md).
+The last was built first, and was wrong: a server that is only away must never count against safety. The second gave [a wrong answer](../../bugs/three-old-disks-misorder-commits.md) and [a stop](../../bugs/a-keeper-restarts-beside-a-lost-group.md) that 0.5.0 did not.
+
+## Whole groups as keepers
+
+A starting keeper counts once those that are away, plus those that may have forgotten, are at most half. Each group may have one old disk. So the mistake was to spread the keepers over the groups: that makes every one of them a suspect. Of the three stores of one group, only one is.
+
+| Keepers | Suspects at a cold start | It can then spare | Packets for a round |
+|---|---|---|---|
+| Five, spread | 3 to 5 | Nothing, and no group may be down | 5 |
+| Twelve, spread over six groups | 6 | No keeper | 12 |
+| Three whole groups | 3 | One keeper, where 0.5.0 spared two of twelve stores | 9 |
+| **Four whole groups** | 4 | Any two, or one whole group | 12 |
+| All stores, as in 0.5.0 | A third | A sixth | 30 at ten ports |
+
+Up to twelve stores, which is four ports, all are keepers and the rules are those of 0.5.0. Beyond that it takes three particular stores of two groups or more to stop a cold start, and six to stop a running cluster. 0.5.0 spared more of eighteen stores or more, and `hawser keepers` can have that back.
+
+- Groups that share stores are taken together, as a store that is left out could make all the others suspects. If that leaves fewer than four sets, all stores are keepers. That costs packets, and no promise.
+- A group of which no keeper is heard no longer adds a suspect among the others. That is what spares a whole group.
+- Fewer than twelve can still be asked for. They are spread as before, are safe, and stop more often. The random seeds use three and four, to have keepers change in small clusters.
+
+**Asking all stores at a start does not work by itself.** A store that is no keeper was never told the time. Each keeper would have to promise nothing beyond what a majority of all stores have saved. That was reasoned and not built: commits would need both majorities, a leap of a clock would wait for disks everywhere, and what a store has vouched for would have to survive its own restart and changes of the members.
+
+[starting-keepers.pml](../../../verify/model/starting-keepers.pml) checks the first four rows.
 
 ## Measurements
 

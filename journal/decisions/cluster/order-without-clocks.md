@@ -1,6 +1,6 @@
 # An order that rests on no clock
 
-**Status: current,** but [leaders now run the rounds](leaders-rounds.md), against five of the stores.
+**Status: current,** but [leaders now run the rounds](leaders-rounds.md), against a bounded number of the stores.
 
 ## The problem
 

@@ -8,9 +8,10 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "keepers",
         header = "Say how many stores keep the time of a cluster with several groups.",
-        description = "Commits need a majority of them. More survive more losses, and cost each batch more packets.")
+        description = "Commits need a majority of them. Each costs every batch a packet. With fewer than 12, a restart"
+                + " while a group is down can stop all commits until that group is back.")
 public final class KeepersCommand extends ChangeCommand {
-    @Parameters(paramLabel = "N", description = "At least 3, and best odd. A new cluster has 5.")
+    @Parameters(paramLabel = "N", description = "At least 3. From 12 on, which a new cluster has, it is rounded up to whole groups.")
     private int count;
 
     @Override

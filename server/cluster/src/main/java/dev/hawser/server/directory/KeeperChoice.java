@@ -7,16 +7,68 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * Chooses the {@link Keepers}. They should run, should not be on their way out, and should be spread so that the loss of a zone, or else of
- * one group's stores, takes as few of them as it can. The present ones stay unless others would be better.
+ * Chooses the {@link Keepers}. They should run, and should not be on their way out. The present ones stay unless others would be better.
+ *
+ * <p>Keepers that start while a group is down must allow for old disks under a minority of each of their groups. If each came from another
+ * group, all of them could have forgotten. So they are <em>all</em> the stores of a few groups, of which only a minority can. With four
+ * groups of three, a cold start then needs neither any two of them, nor the stores of any one group.
+ *
+ * <p>Fewer than the usual count cannot have that. Those are spread so that the loss of a zone, or else of one group's stores, takes as few
+ * of them as it can.
  */
 public record KeeperChoice(Layout layout, IntPredicate isUp) {
+    private static final int LEAST_CREWS = 4;
+
     /** Returns the keepers for a set with these members, in rising order. */
     public List<Integer> among(List<Integer> members) {
         Keepers keepers = layout.storeSet().keepers();
         if (members.size() <= keepers.wanted()) {
             return members;
         }
+        return keepers.wanted() < Keepers.USUAL_COUNT ? spreadAmong(members, keepers) : crewsAmong(members, keepers);
+    }
+
+    /** Takes whole crews until they are enough, and no zone has half of them. If that never happens, all members are keepers. */
+    private List<Integer> crewsAmong(List<Integer> members, Keepers keepers) {
+        List<List<Integer>> crews = crews();
+        crews.removeIf(crew -> !members.containsAll(crew));
+        crews.sort(Comparator.<List<Integer>>comparingLong(this::downAmong)
+                .thenComparing(crew -> !keepers.present().containsAll(crew))
+                .thenComparingInt(List::size)
+                .thenComparing(crew -> crew.get(0)));
+        List<Integer> chosen = List.of();
+        for (int count = 1; count <= crews.size(); count++) {
+            chosen = GroupEntry.union(chosen, crews.get(count - 1));
+            if (count >= LEAST_CREWS && chosen.size() >= keepers.wanted() && surviveAnyZone(chosen)) {
+                return chosen;
+            }
+        }
+        return members;
+    }
+
+    /** A <em>crew</em> is the stores of a group, together with those of every group that shares a store with them. */
+    private List<List<Integer>> crews() {
+        List<List<Integer>> crews = new ArrayList<>();
+        for (int group : layout.dataGroups()) {
+            List<Integer> stores = layout.group(group).wanted();
+            List<List<Integer>> joined = crews.stream()
+                    .filter(crew -> !Collections.disjoint(crew, stores))
+                    .toList();
+            crews.removeAll(joined);
+            crews.add(joined.stream().reduce(stores, GroupEntry::union));
+        }
+        return crews;
+    }
+
+    private boolean surviveAnyZone(List<Integer> stores) {
+        return stores.stream().allMatch(store -> 2 * (1 + layout.zoneMates(store, stores)) < stores.size());
+    }
+
+    private long downAmong(List<Integer> stores) {
+        return stores.stream().filter(store -> !isUp.test(store)).count();
+    }
+
+    private List<Integer> spreadAmong(List<Integer> members, Keepers keepers) {
         List<Integer> staying = layout.wantedStores();
         List<Integer> candidates = new ArrayList<>(members);
         List<Integer> chosen = new ArrayList<>();
@@ -33,8 +85,7 @@ public record KeeperChoice(Layout layout, IntPredicate isUp) {
             chosen.add(best);
         }
         Collections.sort(chosen);
-        Comparator<List<Integer>> byRisk = Comparator.<List<Integer>>comparingLong(
-                        some -> some.stream().filter(store -> !isUp.test(store)).count())
+        Comparator<List<Integer>> byRisk = Comparator.<List<Integer>>comparingLong(this::downAmong)
                 .thenComparingLong(some ->
                         some.stream().filter(store -> !staying.contains(store)).count())
                 .thenComparingInt(some -> some.stream()

@@ -6,16 +6,17 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
- * The members of a {@link StoreSet} that answer time rounds. They are few, so that a round costs the same in a cluster of any size.
+ * The members of a {@link StoreSet} that answer time rounds. Their number is bounded, so that a round costs the same in a cluster of any size.
  *
  * @param next those that they are changing to, or the present ones
- * @param wanted how many there should be, if the set has so many members
+ * @param wanted how many there should be, if the set has so many members. From the usual count on it is rounded up to whole groups
  */
 public record Keepers(List<Integer> present, List<Integer> next, int wanted) {
     /** Before this version of the cluster, every member is a keeper. */
     public static final int FIRST_VERSION = 11;
 
-    public static final int USUAL_COUNT = 5;
+    /** See {@link KeeperChoice} for what so many survive. */
+    public static final int USUAL_COUNT = 12;
 
     /** With fewer, the loss of any one would stop all commits. */
     static final int LEAST_COUNT = 3;

@@ -8,9 +8,6 @@ import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
-import dev.hawser.server.admin.ClusterStatus;
-import dev.hawser.server.admin.Json;
-import dev.hawser.server.admin.Order;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
@@ -87,36 +84,14 @@ class HalfOfTheStoresTest {
 
     /** The second group stays down, so the stores can learn the time only from each other. */
     @Test
-    void aColdStartWithoutOneStoreServesTheOtherGroupIfAllAreKeepers() {
-        story.await(onFirst.hawser().adminAsync("keepers", Json.write(new Order.KeeperCount(6))));
-        story.passMillis(200);
-        assertThat(new Operator(story, onFirst)
-                        .awaitStatus(ClusterStatus::settled)
-                        .keepers())
-                .hasSize(6);
-
-        long earlier = commitAndStartColdWithoutTheLast();
-
-        assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
-    }
-
-    /** Each group may have one on an old disk, and those two and the missing one are a majority of five. */
-    @Test
-    void aColdStartWithoutOneOfFiveKeepersCommitsNothingUntilItIsBack() {
-        long earlier = commitAndStartColdWithoutTheLast();
-        assertRefused(onFirst, "share0");
-
-        start(second.subList(2, 3));
-
-        assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
-    }
-
-    private long commitAndStartColdWithoutTheLast() {
+    void aColdStartWithoutOneStoreServesTheOtherGroup() {
         story.cluster.jumpClock(second.get(0).process(), Micros.ofSeconds(60));
         long earlier = commit(onSecond, "share1").time();
         story.cluster.servers().forEach(SimulatedServer::cutPower);
+
         start(story.cluster.stores().subList(0, 5));
-        return earlier;
+
+        assertThat(commit(onFirst, "share0").time()).isGreaterThan(earlier);
     }
 
     @ParameterizedTest

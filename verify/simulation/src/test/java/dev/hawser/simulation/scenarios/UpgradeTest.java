@@ -6,6 +6,8 @@ import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToServer;
 import dev.hawser.simulation.cluster.Shape;
@@ -76,6 +78,9 @@ class UpgradeTest {
             }
         }
         areLeaders.clear();
+        story.passMillis(1_500);
+        assertThat(story.gateway().catalog().storeSet().asked()).hasSize(7);
+        story.await(clerk.hawser().adminAsync("keepers", Json.write(new Order.KeeperCount(5))));
         story.passMillis(1_500);
         crowd.finish();
 
