@@ -15,7 +15,7 @@
  * A loss is unnoticed, as a rule. Beside those, NOTICED restarts may find a disk that is empty or known to be old, on any number of
  * servers. Such a replica is incomplete until it is readmitted. Witnesses are left out, as they only turn one kind of loss into the other.
  *
- * PLANNED of the restarts leave a token with a keeper. An old disk may have the token, if it is the very disk that stopped. A replica that
+ * PLANNED of the restarts leave a token with a trustee. An old disk may have the token, if it is the very disk that stopped. A replica that
  * resumes with it votes at once. Every entry that is made after its start is taken to admit a later run, and so to replace the one that stopped.
  * That brings in the rules for replaced runs: a candidate ignores one, it starts over on finding out, and a unanimous election waits for its witnesses.
  *
@@ -122,7 +122,7 @@ typedef Stop {
     bool voted;
     byte log;
     byte madeThen;
-    byte keepers;
+    byte trustees;
     byte replacedBy;    /* Once it has resumed: the entries that admit another run. */
     bool onDisk
 }
@@ -166,7 +166,7 @@ inline restart() {
     me.madeAtStart = made;
 #if PLANNED
     myStop.onDisk = false; myStop.replacedBy = 0;
-    for (i : 0 .. SERVERS - 1) { stops[i].keepers = stops[i].keepers & ~ONLY(_pid) }
+    for (i : 0 .. SERVERS - 1) { stops[i].trustees = stops[i].trustees & ~ONLY(_pid) }
     i = 0;
 #endif
 #ifndef OLD_DIRECTORY
@@ -260,10 +260,10 @@ inline voteFor(candidate) {
 #endif
 #define IS_WITNESSED(holders) (((holders) & me.trusted) == me.trusted || IS_MAJORITY((holders) & me.trusted, MY_VOTERS))
 
-#ifdef KEEPER_IGNORES_ADMISSIONS
-#define IS_UNREPLACED_AT(keeper) true
+#ifdef TRUSTEE_IGNORES_ADMISSIONS
+#define IS_UNREPLACED_AT(trustee) true
 #else
-#define IS_UNREPLACED_AT(keeper) (servers[keeper].log <= myStop.madeThen)
+#define IS_UNREPLACED_AT(trustee) (servers[trustee].log <= myStop.madeThen)
 #endif
 
 #ifdef READMIT_ON_AN_OLD_ENTRY
@@ -435,10 +435,10 @@ end:
             restarts++; planned++;
             restart();
             myStop.term = me.term; myStop.voted = me.voted; myStop.log = me.log; myStop.madeThen = made; myStop.onDisk = true;
-#ifdef MANY_KEEPERS
-            myStop.keepers = (ONLY(SERVERS) - 1) & ~ONLY(_pid);
+#ifdef MANY_TRUSTEES
+            myStop.trustees = (ONLY(SERVERS) - 1) & ~ONLY(_pid);
 #else
-            myStop.keepers = ONLY((_pid + other) % SERVERS);
+            myStop.trustees = ONLY((_pid + other) % SERVERS);
 #endif
             other = 0
         }
@@ -456,13 +456,13 @@ end:
         select (other : 0 .. SERVERS - 1);
         d_step {
             if
-            :: HAS(myStop.keepers, other) && IS_UNREPLACED_AT(other) ->
+            :: HAS(myStop.trustees, other) && IS_UNREPLACED_AT(other) ->
                 printf("%d resumes\n", _pid);
                 myStop.replacedBy = (255 << (myStop.madeThen + 1)) & (ONLY(made + 1) - 1);
 #ifndef TOKEN_SERVES_TWICE
-                myStop.keepers = myStop.keepers & ~ONLY(other);
+                myStop.trustees = myStop.trustees & ~ONLY(other);
 #endif
-#if defined(MANY_KEEPERS) || defined(TOKEN_SERVES_TWICE)
+#if defined(MANY_TRUSTEES) || defined(TOKEN_SERVES_TWICE)
                 myStop.madeThen = ENTRIES; /* No entry admits a run that has resumed. */
 #endif
                 me.rejoining = false;

@@ -22,9 +22,9 @@ A node can still die just after the check. The cluster then pauses during a rest
 
 ## Repairing
 
-The job must never stop the keeper of a restart token. "Delete only pods that were unready before the upgrade" is not enough: if the first upgrade hangs on a bad image, the keeper is unready before the second. Asking the server is exact, but servers of 0.5.0 cannot answer, and those are the ones that this upgrade replaces.
+The job must never stop the trustee of a restart token. "Delete only pods that were unready before the upgrade" is not enough: if the first upgrade hangs on a bad image, the trustee is unready before the second. Asking the server is exact, but servers of 0.5.0 cannot answer, and those are the ones that this upgrade replaces.
 
-So the job goes by what Kubernetes knows. A server that does not run keeps no token, and is replaced at once. One that runs is replaced only if no pod is ready, and all have run for a minute, by which time every token has been used. If a new pod never starts, the job waits for half an hour and fails, and leaves the keeper alone.
+So the job goes by what Kubernetes knows. A server that does not run keeps no token, and is replaced at once. One that runs is replaced only if no pod is ready, and all have run for a minute, by which time every token has been used. If a new pod never starts, the job waits for half an hour and fails, and leaves the trustee alone.
 
 Under Kubernetes 1.34's own controllers, the job then deleted pod 0 again and again, as it kept coming back with the old revision. A StatefulSet whose strategy has no `rollingUpdate` part does that for the lower pods. The chart now has `partition: 0`. No stand-in would have shown this.
 

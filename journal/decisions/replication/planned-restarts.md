@@ -13,7 +13,7 @@ But an upgrade or a new certificate needs a restart too, and a lost store kept i
 |---|---|
 | Trust a mark on the disk that the stop was clean | A snapshot has the mark too. |
 | Trust a leader that ran on | The restarted server may have elected the third, and forgotten it. |
-| Leave a token with every peer | It survives the loss of any one peer. But two copies of the disk can each resume with another peer. Spin finds the loss in 44,000 states (`MANY_KEEPERS`). |
+| Leave a token with every peer | It survives the loss of any one peer. But two copies of the disk can each resume with another peer. Spin finds the loss in 44,000 states (`MANY_TRUSTEES`). |
 | **Leave a token with one peer, in memory, for one use** | Chosen. |
 
 The new run takes over the *credential* of the old one. So the argument is short: it is the old run after a pause, and the rules for [paused runs that were replaced](../host/twins.md) already cover whatever ran in between.
@@ -23,8 +23,8 @@ The token belongs to a replica and not to a server, because one server's groups 
 
 ## Traps
 
-- **A repeated message renews a used token.** So the keeper never forgets a token, and the news names the keeper's incarnation, or a restarted keeper would take it.
-- **The leader admits the new run before it has resumed.** That entry cannot commit beside a lost server, and yet it replaces the old credential. So the new run answers its keeper nothing until it has the verdict, and the others nothing for an election timeout.
+- **A repeated message renews a used token.** So the trustee never forgets a token, and the news names the trustee's incarnation, or a restarted trustee would take it.
+- **The leader admits the new run before it has resumed.** That entry cannot commit beside a lost server, and yet it replaces the old credential. So the new run answers its trustee nothing until it has the verdict, and the others nothing for an election timeout.
 - **A replica that has voted as a rejoining one must stay one.** Its leader does not wait for it as a witness. So the token lapses when term, vote or log change.
 - **Readiness rested on admission,** which implied having caught up. A resumed replica now shows as rejoining until it has applied the first commit index that it hears of.
 
@@ -35,14 +35,14 @@ A store that a third server still hears does not count, nor does a group without
 
 ## Evidence
 
-`rejoining.pml` holds with up to two planned restarts and one rolled-back disk (up to 10 million states), and fails if a token serves twice or has two keepers.
+`rejoining.pml` holds with up to two planned restarts and one rolled-back disk (up to 10 million states), and fails if a token serves twice or has two trustees.
 
 Its first version passed the smallest bounds, and lost a commit in two larger ones. In both traces a run acted as a rejoining replica, was rolled back to the stop, and then resumed. The model lacked three rules that the code has for replaced runs:
 a candidate ignores such a run, the run starts over when it finds its replacement in the log, and a unanimous election commits nothing until its witnesses hold the opening entry. So the token's safety rests on those too.
-With them the model holds even if the keeper ignores admissions ([why](../verify/models.md#the-keepers-check)). That check stays, as it keeps such a disk from trying to vote at all.
+With them the model holds even if the trustee ignores admissions ([why](../verify/models.md#the-trustees-check)). That check stays, as it keeps such a disk from trying to vote at all.
 
 Two new kinds of storm stop a server after each fault, and keep its disk for a later rollback.
 
 ## What is left
 
-If the keeper dies while the other server is down on purpose, the group waits for the keeper. A stop takes one more round trip and one more fsync, or 0.45 s more if the keeper does not answer.
+If the trustee dies while the other server is down on purpose, the group waits for the trustee. A stop takes one more round trip and one more fsync, or 0.45 s more if the trustee does not answer.

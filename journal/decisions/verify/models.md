@@ -98,19 +98,19 @@ Every planted fault is found. `AT_ONCE=2` is no fault in a rule: it shows that t
 | `FOLLOWER_FEEDS_ITS_WHOLE_LOG`, `BOOKMARK_IS_JUDGED_AT_ONCE` | 8,437; 56 |
 | `FORGET_WITHOUT_A_FLOOR` | 1,772 |
 
-## The keeper's check
+## The trustee's check
 
-`KEEPER_IGNORES_ADMISSIONS` had stopped failing, which could have meant that the model had gone blind. It had not: the fault breaks a rule on which no safety rests.
+`TRUSTEE_IGNORES_ADMISSIONS` had stopped failing, which could have meant that the model had gone blind. It had not: the fault breaks a rule on which no safety rests.
 With `PLANNED=1 RESTARTS=2 ENTRIES=3`:
 
 | Broken | Result | States |
 |---|---|---|
-| The keeper honours a token although its log admits a later run | holds | 10,188,872 |
+| The trustee honours a token although its log admits a later run | holds | 10,188,872 |
 | A replaced run's vote counts, and it does not start over (`REPLACED_RUN_COUNTS`) | fails | 3,000,395 |
 | Both | fails | 2,762,227 |
 
 A run's acknowledgements count only once a majority of the others hold its admission. So a candidate that could win has that admission too, and ignores the run which it replaced.
-The keeper may be the one replica that lacks the admission, so its check is neither enough nor needed. The second row is now the planted fault.
+The trustee may be the one replica that lacks the admission, so its check is neither enough nor needed. The second row is now the planted fault.
 
 ## What they leave out
 

@@ -59,9 +59,9 @@ class StuckPodsTest {
 
     @ParameterizedTest(name = "{0}")
     @CsvSource({
-        "the keeper of a pod that is being pulled, old-dead old-running new-waiting, new-running, ''",
-        "the keeper of a pod that is stopping, old-running old-running old-stopping, new-running, ''",
-        "the keeper of a pod that is between two lives, old-running old-running missing, new-running, ''",
+        "the trustee of a pod that is being pulled, old-dead old-running new-waiting, new-running, ''",
+        "the trustee of a pod that is stopping, old-running old-running old-stopping, new-running, ''",
+        "the trustee of a pod that is between two lives, old-running old-running missing, new-running, ''",
         "a running server beside one that serves, old-running old-ready new-running, new-running, ''",
         "servers that do not run, old-waiting old-waiting new-running, new-running, 1 0",
         "one that does not run beside one that serves, old-ready old-waiting new-running missing, new-running, 1",

@@ -11,7 +11,9 @@ import picocli.CommandLine.Parameters;
         description = "Commits need a majority of them. Each costs every batch a packet. With fewer than 12, a restart"
                 + " while a group is down can stop all commits until that group is back.")
 public final class KeepersCommand extends ChangeCommand {
-    @Parameters(paramLabel = "N", description = "At least 3. From 12 on, which a new cluster has, it is rounded up to whole groups.")
+    @Parameters(
+            paramLabel = "N",
+            description = "At least 3. From 12 on, which a new cluster has, it is rounded up to whole groups.")
     private int count;
 
     @Override

@@ -69,7 +69,7 @@ class PlannedRestartTest {
     }
 
     @Test
-    void aKeeperThatHasRestartedHonoursNoEarlierToken() {
+    void aTrusteeThatHasRestartedHonoursNoEarlierToken() {
         List<Network.Packet> sent = cluster.network().watch();
         stop(second);
         MemoryDisk snapshot = second.disk().copy();

@@ -123,7 +123,7 @@ public record Envelope(int term, long incarnation, Credential credential, Messag
         } else if (message instanceof Message.Passed passed) {
             out.writeEnum(Kind.PASSED).writeLong(passed.nonce());
         } else if (message instanceof Message.Stopped stopped) {
-            out.writeEnum(Kind.STOPPED).writeLong(stopped.keepersIncarnation());
+            out.writeEnum(Kind.STOPPED).writeLong(stopped.trusteesIncarnation());
         } else if (message instanceof Message.StopNoted noted) {
             out.writeEnum(Kind.STOP_NOTED).writeLong(noted.stoppedIncarnation());
         } else if (message instanceof Message.Resume resume) {

@@ -92,12 +92,12 @@ public sealed interface Message {
     /** Answers a {@link Trial}, if the follower was quick enough. */
     record Passed(long nonce) implements Message {}
 
-    /** Tells one incarnation of a keeper that the sender has stopped on purpose, and promises nothing more. */
-    record Stopped(long keepersIncarnation) implements Message {}
+    /** Tells one incarnation of a trustee that the sender has stopped on purpose, and promises nothing more. */
+    record Stopped(long trusteesIncarnation) implements Message {}
 
     record StopNoted(long stoppedIncarnation) implements Message {}
 
-    /** Asks a keeper for the credential of the incarnation whose token the sender has found on its disk. */
+    /** Asks a trustee for the credential of the incarnation whose token the sender has found on its disk. */
     record Resume(long stoppedIncarnation) implements Message {}
 
     /** Answers a {@link Resume}. A refusal has {@link Credential#REJOINING}. */

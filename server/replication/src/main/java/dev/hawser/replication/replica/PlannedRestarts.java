@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lets a replica that was stopped on purpose vote again without being admitted, so that its group goes on beside a lost server.
  *
- * <p>Once it has stopped, the replica tells one other voter, its <em>keeper</em>. After the log's last write it saves a {@link
- * RestartToken}. The next run shows that to the keeper, which gives the stopped run's credential to one incarnation only, and remembers
+ * <p>Once it has stopped, the replica tells one other voter, its <em>trustee</em>. After the log's last write it saves a {@link
+ * RestartToken}. The next run shows that to the trustee, which gives the stopped run's credential to one incarnation only, and remembers
  * nothing across a restart of its own. A disk from before the stop lacks the token, and one from after it finds the token used. So the new
  * run has all that the old one promised, and is its only successor: it is the old run, after a pause. If a run without the token was admitted
  * meanwhile, that has replaced the credential, as it would that of any paused run.
  *
- * <p>Two keepers would not do. Each could give the credential to another copy of the disk, and form a majority with it.
+ * <p>Two trustees would not do. Each could give the credential to another copy of the disk, and form a majority with it.
  */
 final class PlannedRestarts {
     private final Context context;
@@ -28,10 +28,10 @@ final class PlannedRestarts {
     private @Nullable Position lastAtStart;
     private long quietUntilMicros;
 
-    /** This replica's own token, until the keeper has answered. */
+    /** This replica's own token, until the trustee has answered. */
     private @Nullable RestartToken token;
 
-    /** As a keeper, by the incarnation that stopped. Nothing is removed, or a repeated message could renew a token that was used. */
+    /** As a trustee, by the incarnation that stopped. Nothing is removed, or a repeated message could renew a token that was used. */
     private final Map<Long, Credential> credentials = new HashMap<>();
 
     private final Map<Long, Long> successors = new HashMap<>();
@@ -42,29 +42,29 @@ final class PlannedRestarts {
         stateAtStart = context.log.state();
     }
 
-    /** Tells the keeper that this replica has stopped. It completes when that has answered, or after an election timeout. */
-    CompletableFuture<Void> announceStop(int keeper, long keepersIncarnation) {
+    /** Tells the trustee that this replica has stopped. It completes when that has answered, or after an election timeout. */
+    CompletableFuture<Void> announceStop(int trustee, long trusteesIncarnation) {
         var done = new CompletableFuture<Void>();
         context.mesh.open(Mailbox.Kind.RAFT, context.group, context.loop, (from, bytes) -> {
             if (Envelope.decode(bytes).message().equals(new Message.StopNoted(context.incarnation()))) {
                 done.complete(null);
             }
         });
-        repeat(keeper, new Message.Stopped(keepersIncarnation), context.settings.electionTimeoutMicros(), done);
+        repeat(trustee, new Message.Stopped(trusteesIncarnation), context.settings.electionTimeoutMicros(), done);
         return done.thenRun(() -> context.mesh.close(Mailbox.Kind.RAFT, context.group));
     }
 
-    private void repeat(int keeper, Message message, long leftMicros, CompletableFuture<Void> done) {
+    private void repeat(int trustee, Message message, long leftMicros, CompletableFuture<Void> done) {
         if (leftMicros <= 0) {
             done.complete(null);
         } else if (!done.isDone()) {
-            context.send(keeper, message);
+            context.send(trustee, message);
             long tickMicros = context.settings.tickMicros();
-            context.loop.schedule(tickMicros, () -> repeat(keeper, message, leftMicros - tickMicros, done));
+            context.loop.schedule(tickMicros, () -> repeat(trustee, message, leftMicros - tickMicros, done));
         }
     }
 
-    /** Shows the keeper this replica's token, until it has answered. */
+    /** Shows the trustee this replica's token, until it has answered. */
     void ask(Participant participant) {
         if (token == null) {
             return;
@@ -73,14 +73,14 @@ final class PlannedRestarts {
             lastAtStart = participant.last();
             quietUntilMicros = context.listenedMicros() + context.settings.electionTimeoutMicros();
         }
-        context.send(token.keeper(), new Message.Resume(token.incarnation()));
+        context.send(token.trustee(), new Message.Resume(token.incarnation()));
     }
 
     /** Tells whether the message ends here. A leader that heard a rejoining replica would replace the credential that it is about to get. */
     boolean intercepts(int from, Envelope envelope, Participant participant) {
         Message message = envelope.message();
         if (message instanceof Message.Stopped stopped) {
-            if (stopped.keepersIncarnation() == context.incarnation()) {
+            if (stopped.trusteesIncarnation() == context.incarnation()) {
                 credentials.put(envelope.incarnation(), envelope.credential());
             }
             context.send(from, new Message.StopNoted(envelope.incarnation()));
@@ -101,7 +101,7 @@ final class PlannedRestarts {
             }
         } else {
             return message instanceof Message.StopNoted
-                    || (token != null && (from == token.keeper() || context.listenedMicros() < quietUntilMicros));
+                    || (token != null && (from == token.trustee() || context.listenedMicros() < quietUntilMicros));
         }
         return true;
     }

@@ -11,15 +11,15 @@ import java.util.TreeMap;
  * What a replica saves at a planned stop, for {@link PlannedRestarts}. One file has the tokens of all groups:
  *
  * <pre>
- * the log's last flush (8 bytes) | for each group: its number (4) | keeper (4) | incarnation (8)
+ * the log's last flush (8 bytes) | for each group: its number (4) | trustee (4) | incarnation (8)
  * </pre>
  *
- * <p>It needs no checksum, since a damaged number matches neither the log nor what the keeper remembers.
+ * <p>It needs no checksum, since a damaged number matches neither the log nor what the trustee remembers.
  *
- * @param keeper the one server that was told of the stop
+ * @param trustee the one server that was told of the stop
  * @param incarnation the incarnation that stopped
  */
-record RestartToken(int group, int keeper, long incarnation) {
+record RestartToken(int group, int trustee, long incarnation) {
     private static final String NAME = "restart-tokens";
     private static final int BYTES = 2 * Integer.BYTES + Long.BYTES;
 
@@ -44,7 +44,7 @@ record RestartToken(int group, int keeper, long incarnation) {
     static void writeAll(Disk disk, long lastFlush, List<RestartToken> tokens) throws IOException {
         ByteBuffer bytes =
                 ByteBuffer.allocate(Long.BYTES + tokens.size() * BYTES).putLong(lastFlush);
-        tokens.forEach(token -> bytes.putInt(token.group).putInt(token.keeper).putLong(token.incarnation));
+        tokens.forEach(token -> bytes.putInt(token.group).putInt(token.trustee).putLong(token.incarnation));
         try (Disk.File file = disk.open(NAME)) {
             file.truncate(0);
             file.write(0, bytes.flip());
