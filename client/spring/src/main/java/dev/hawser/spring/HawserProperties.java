@@ -16,7 +16,8 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param connectTimeout How long the application's start waits for a server before it fails.
  * @param deadline How long a transaction or other call may take, reruns included.
  * @param tls Whether to use TLS with the authorities that the JVM trusts.
- * @param trust PEM file with the authorities to trust. Setting it turns TLS on.
+ * @param trust PEM file with the authorities to trust, as a path or a location such as classpath:ca.pem.
+ *     Setting it turns TLS on.
  * @param token Access token.
  * @param tokenFile File that holds the access token. It is read again before the token expires.
  */
@@ -33,7 +34,7 @@ public record HawserProperties(
         // was not measured. Turn it on for a secured cluster whose authority the JVM trusts. Its cost is in
         // journal/runs/0.2.0/cost-of-tls.md.
         @DefaultValue("false") boolean tls,
-        @Nullable File trust,
+        @Nullable String trust,
         @Nullable String token,
         @Nullable File tokenFile) {
 

@@ -17,13 +17,20 @@ import io.opentelemetry.sdk.testing.exporter.InMemorySpanExporter;
 import io.opentelemetry.sdk.trace.SdkTracerProvider;
 import io.opentelemetry.sdk.trace.data.SpanData;
 import io.opentelemetry.sdk.trace.export.SimpleSpanProcessor;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.FilteredClassLoader;
@@ -55,6 +62,24 @@ class HawserAutoConfigurationTest {
     @AfterAll
     static void stopCluster() {
         cluster.close();
+    }
+
+    @Test
+    void theAuthorityMayLieInsideTheApplicationsJar(@TempDir Path folder) throws IOException {
+        Path jar = folder.resolve("application.jar");
+        try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
+            out.putNextEntry(new JarEntry("ca.pem"));
+            Files.copy(security.authority(), out);
+        }
+
+        try (var loader = new URLClassLoader(
+                new URL[] {jar.toUri().toURL()}, new FilteredClassLoader("org.springframework.boot.health"))) {
+            application
+                    .withClassLoader(loader)
+                    .withPropertyValues("hawser.trust=classpath:ca.pem")
+                    .run(context ->
+                            assertThat(context.getBean(Hawser.class).state()).isEqualTo(ConnectionState.CONNECTED));
+        }
     }
 
     @Test
