@@ -49,3 +49,7 @@ The last column counts only tests. Five of these runs also failed the linters, o
 The clients of `TestCluster` and the commands in tests now wait for a minute, where they waited for 10 s. The fixed sleeps of `ConsistencyTest` and `DurabilityTest` stay. They give a wrong answer time to appear, so a slow machine cannot make them fail. The gap that `NettyMeshTest` measures is a lower bound for the same reason.
 
 `EveryRequestInACrowdTest` still needs a store that is not silent for seconds. It failed once, with four times as many busy threads as cores, and we left it as it is.
+
+## A worker ran out of heap
+
+`LargeCommitTest` once failed with an `OutOfMemoryError`, as the last of some hundred jobs in its JVM. Another worker of that run held 44 simulated clusters, in 1.2 GB. A thread keeps its last call to each connection until that call ends, and many stories end with calls under way. A real program is not affected, since closing a connection ends its calls. Which jobs share a JVM depends on timing, so this could fail any run. Each job now has a thread of its own. After seven classes, a worker held four clusters before the change, and none after it.

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,11 +58,16 @@ final class WorkerMain {
                         .skip(2)
                         .map(test -> select(test, firstCase, caseStep))
                         .toList();
-                launcher.execute(request(selectors), new Reporter());
+                runOnAThreadOfItsOwn(() -> launcher.execute(request(selectors), new Reporter()));
             }
             answer(Worker.DONE, "");
         }
         System.exit(0);
+    }
+
+    /** A thread keeps its last call to each connection until that ends, and with it a whole simulated cluster that a test has left running. */
+    private static void runOnAThreadOfItsOwn(Runnable job) {
+        CompletableFuture.runAsync(job, task -> new Thread(task, "job").start()).join();
     }
 
     /** JUnit's search passes over a class that it cannot load, and says nothing. Here that ends the JVM, which fails the run. */
