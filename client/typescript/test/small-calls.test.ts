@@ -2,6 +2,7 @@
 import { expect, test } from 'vitest';
 import { MappingError, type ReadContext, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
+import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 
 const cluster = useCluster('plain');
 const upTo = (count: number) => Array.from({ length: count }, (_, i) => i);
@@ -117,14 +118,29 @@ test.each([20, 400])('with %i takers, each job takes a few runs', async (takers)
   expect((await Promise.all(calls)).sort((a, b) => a - b)).toEqual(upTo(takers));
 });
 
-test('calls that wait for one flag, and write elsewhere, all go on from one snapshot', async () => {
+test('calls that wait for one flag, and write elsewhere, all commit', async () => {
   const hawser = await cluster.connect();
   const flags = (await hawser.create('small/flag')).map<number>('flags');
   const calls = upTo(50).map((i) =>
-    hawser.transact((tx) => (flags.has(tx, 'go') ? (flags.put(tx, `k${i}`, i), tx.time) : tx.awaitChange())),
+    hawser.transact((tx) => (flags.has(tx, 'go') ? flags.put(tx, `k${i}`, i) : tx.awaitChange())),
   );
 
   await hawser.transact((tx) => flags.put(tx, 'go', 1));
 
-  expect(new Set(await Promise.all(calls)).size).toBe(1);
+  await Promise.all(calls);
+  expect(flags.size(hawser.snapshot())).toBe(51);
+});
+
+// In real time the view may stand still for a second, and then only a few calls go at once.
+test('they all go on from one snapshot, before any is answered', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  for (const i of upTo(50))
+    void hawser.tryTransact((tx) => (yard.has(tx, 'go') ? yard.put(tx, `k${i}`, 'done') : tx.awaitChange()));
+  await gateway.pulse();
+  expect(gateway.sent('submit')).toEqual([]);
+
+  await gateway.entry(1, 150, putSlot('go', 'now'));
+  await gateway.endFrame(200);
+
+  expect(gateway.sent('submit').map(({ snapshot }) => snapshot)).toEqual(Array(50).fill(200));
 });
