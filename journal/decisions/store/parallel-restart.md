@@ -44,3 +44,23 @@ There, 40% is waiting for memory in prefetches, and about 30% is owed to remembe
 
 The profile gave 9% to the search for old deletes, which fetches every child of a node to learn its oldest time. [Keeping those times in the parent](parallel-restart/oldest-in-parents.patch) gained nothing in [Forget.java](parallel-restart/Forget.java): 4.0; 4.2; 4.7 ms a tick for 4.5; 4.5; 4.3.
 The misses seem to be in the leaves, whose three arrays are copied for each removal. Deletes in a hash table with a queue by time would avoid them, but ranges and copies need them in order.
+
+## Clients' handshakes wait for the election
+
+On 46 machines the stores had loaded their checkpoints 6 to 7.7 s after their start, and had a leader after 9.5. No timeout or back-off was hit. The hot writers dialled their shortcuts all the time, and each store spent about 4.4 core-seconds on their handshakes, 2 in its lane, and more in compiling both. Every one of those sessions was then refused.
+The servers' own handshakes were in the same queue. A gateway reached the stores that had no shortcuts about when they listened, and the other three 2.5 to 3.8 s later. After a restart of all stores an election needs every voter, so the slowest store decides. Putting begun handshakes first could not help, since the clients' had begun too.
+
+Until a server first serves, and for at most 15 s, it now begins only five clients' handshakes a second (`EarlyClients`). Servers name themselves in their first message, and do not wait.
+[restart-tls.py](parallel-restart/restart-tls.py) restarts three empty stores on five cores of a very busy machine, while 400 callers dial each. These runs were in turn.
+
+| | From listening to a leader, s | The TLS threads' core-seconds |
+|---|---|---|
+| No callers | 2.1; 3.1 | 0.7; 1.2 |
+| Before | 5.3; 8.3; 2.5, and 5.4; 6.7; 12.6 | 4.0; 4.1; 3.3, and 3.7; 4.2; 5.0 |
+| Twenty a second | 8.7; 3.3; 9.0 | 6.0; 2.6; 6.1 |
+| **Five a second** | 2.7; 3.8; 5.2 | 1.8; 3.2; 2.2 |
+
+Twenty were too many, as cold code takes some 30 ms for one. The handshakes now come after the first commits, and are cold then, so the hot classes may gain less than the ordinary ones.
+
+**Not built.** Clients could stop dialling while their group has no leader, but that takes two clients and does nothing for old ones. The replay could begin before the election, as far as the log is known to be committed. That gains only on the stores that were ready early, and a forced recovery would have to undo it.
+The rest is 1.5 s for touching the heap, 2 s until the store listens, 2.5 for the checkpoint and 2 for the replay. So we expect a first commit after about 9 s there, and **not the 6 of the goal.**

@@ -70,7 +70,7 @@ A replay gathers 16 MB of log, and applies that share by share. Windows of 64 MB
 | Before | 7.3; 7.1; 6.4 | 8.2; 9.0; 7.8 |
 | After | 4.0; 3.9; 5.0 | 7.1; 7.3; 6.1 |
 
-On real machines the stores then listened after 3.5 s for 6 to 8, led after 9.3 for 14, and **committed after 11.5 for 17.** Their checkpoints were loaded after 5.7 s. In the 3.5 s that followed, only TLS and the compilers ran. Addresses took turns for each step of a handshake, there were 45 of them, and a handshake between servers has about ten steps. We infer that the election waited for that, so a handshake that has begun now goes first. That has not been measured.
+On real machines the stores then listened after 3.5 s for 6 to 8, led after 9.3 for 14, and **committed after 11.5 for 17.** Their checkpoints were loaded after 5.7 s. In the 3.5 s that followed, only TLS and the compilers ran. Addresses took turns for each step of a handshake, there were 45 of them, and a handshake between servers has about ten steps. We infer that the election waited for that, so a handshake that has begun now goes first. That gained nothing, and [clients now wait](parallel-restart.md#clients-handshakes-wait-for-the-election).
 
 **The goal of 6 s is not reached.** Compilers and the warm-up now take more than the data does. Without the warm-up the first commit came no sooner, and neither did it with only one of the two compilers.
 

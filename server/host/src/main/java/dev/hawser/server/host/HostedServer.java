@@ -102,6 +102,9 @@ public final class HostedServer {
         started.complete(server);
         keep(opened, () -> await(server.halt()));
 
+        if (tls != null) {
+            tls.holdClientsUntil(server::isServing);
+        }
         var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);
         var services =
                 new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server::roomForArrivals);

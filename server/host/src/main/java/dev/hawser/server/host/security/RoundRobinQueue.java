@@ -14,6 +14,10 @@ final class RoundRobinQueue<S, T> {
         itemsBySource.computeIfAbsent(source, unused -> new ArrayDeque<>()).add(item);
     }
 
+    synchronized boolean isEmpty() {
+        return itemsBySource.isEmpty();
+    }
+
     /** Takes the next item, of which there must be one. */
     synchronized T remove() {
         S source = itemsBySource.keySet().iterator().next();

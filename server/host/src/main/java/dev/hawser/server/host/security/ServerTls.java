@@ -22,10 +22,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,6 +71,7 @@ public final class ServerTls implements AutoCloseable {
     /** Open connections keep the contexts that they began with. */
     private volatile TlsContexts contexts;
 
+    private volatile @Nullable EarlyClients earlyClients;
     private TlsContexts.Pem inUse;
     private volatile String reloadFailure = "";
 
@@ -123,13 +127,30 @@ public final class ServerTls implements AutoCloseable {
                 : reloadFailure;
     }
 
+    /** Has most clients wait with their handshakes until this server first serves. Other servers never wait. */
+    public void holdClientsUntil(BooleanSupplier isServing) {
+        var early = new EarlyClients(isServing);
+        earlyClients = early;
+        tick(early);
+    }
+
+    private void tick(EarlyClients early) {
+        if (early.tick()) {
+            var unused = reloader.schedule(() -> tick(early), EarlyClients.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        } else {
+            earlyClients = null;
+        }
+    }
+
     public SniHandler newAcceptingHandler(Channel channel) {
         Mapping<String, SslContext> byName =
                 name -> PEER_NAME.equals(name) ? contexts.acceptingPeers() : contexts.acceptingClients();
         return new SniHandler(byName, MAX_CLIENT_HELLO_BYTES, NO_TIMEOUT) {
             @Override
             protected SslHandler newSslHandler(SslContext context, ByteBufAllocator allocator) {
-                return context.newHandler(allocator, handshakesOf(channel, 0));
+                Executor steps = handshakesOf(channel, 0);
+                return context.newHandler(
+                        allocator, PEER_NAME.equals(hostname()) ? steps : heldIfEarly(channel, steps));
             }
         };
     }
@@ -140,6 +161,24 @@ public final class ServerTls implements AutoCloseable {
         parameters.setServerNames(List.of(new SNIHostName(PEER_NAME)));
         handler.engine().setSSLParameters(parameters);
         return handler;
+    }
+
+    private Executor heldIfEarly(Channel channel, Executor steps) {
+        EarlyClients early = earlyClients;
+        if (early == null || !(channel.remoteAddress() instanceof InetSocketAddress remote)) {
+            return steps;
+        }
+        var hasAsked = new AtomicBoolean();
+        return task -> {
+            if (hasAsked.getAndSet(true)) {
+                steps.execute(task);
+            } else {
+                early.add(remote.getAddress(), () -> {
+                    steps.execute(task);
+                    return channel.isOpen();
+                });
+            }
+        };
     }
 
     /** Skips the work of a closed channel, or connecting and leaving at once would fill the queue for free. */
