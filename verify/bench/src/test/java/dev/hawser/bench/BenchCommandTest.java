@@ -39,7 +39,7 @@ import picocli.CommandLine;
 
 /** Tiny runs against one real server. They show that the command works, and judge no speed. */
 class BenchCommandTest {
-    private static final String TINY = " --scale 0.002 --writers 3 --warmup 0s --duration 2s"
+    private static final String TINY = " --scale 0.002 --writers 3 --warmup 0s --duration 6s"
             + " --driver-jvm=-XX:+UseSerialGC --driver-jvm=-XX:TieredStopAtLevel=1";
 
     private static LocalCluster cluster;
@@ -104,7 +104,7 @@ class BenchCommandTest {
     @Test
     @DisabledOnOs(OS.WINDOWS)
     void aSignalEndsTheLoadAndTheChecksFollow() throws IOException {
-        String endless = "moves" + TINY.replace("2s", "60m") + " --connect " + cluster.addresses() + " --json "
+        String endless = "moves" + TINY.replace("6s", "60m") + " --connect " + cluster.addresses() + " --json "
                 + folder.resolve("json");
         var status = CompletableFuture.supplyAsync(() -> bench(endless));
 
@@ -153,7 +153,7 @@ class BenchCommandTest {
     void aCrowdRunsAllProcessesOnTheMachinesThatCame() throws IOException {
         String where = " --connect " + cluster.addresses() + " --assembly " + cluster.addresses() + " --run crowd";
         var chair = CompletableFuture.supplyAsync(
-                () -> bench("peak --scale 0.001 --warmup 0s --duration 2s --then 60m --machines 5 --patience 10m"
+                () -> bench("peak --scale 0.001 --warmup 0s --duration 6s --then 60m --machines 5 --patience 10m"
                         + where + " --result " + folder.resolve("whole.gz")),
                 Waits.thread("chair"));
         var members = IntStream.range(0, 4)
