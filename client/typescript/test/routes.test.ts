@@ -11,6 +11,7 @@ const STORES = ['store-1:1', 'store-2:1', 'store-3:1'];
 const [HELLO, SHORTCUT_HELLO, LEAVE, STAY, VERSIONS_OF_HELLO] = [1, 13, 16, 17, 120];
 const [GATEWAYS, CLOSING, REFERRAL, FALLBACKS, OUT_OF_TOUCH] = [15, 18, 19, 30, 61];
 const TRY_ELSEWHERE = 9;
+const FRAME_END = 7;
 const KEEP_LEASE = 121;
 const [URGENT, SOUGHT] = [1, 2];
 
@@ -272,6 +273,23 @@ test('a process that is dear to move waits out a short silence, but not a frozen
   await pass(200);
   expect(present()).not.toBe(first.host);
   expect(connection.state).toBe('connected');
+});
+
+test.each([false, true])('it goes back to a gateway that has only stalled, unless the next has fed it: %s', async (isFed) => {
+  const { first, present, frozen, links } = await start();
+  const frameEnd = () => new Writer().byte(FRAME_END).varint(100).varint(0);
+  const dearToMove = new Writer().byte(255).bytes(Uint8Array.of(1, 1, 1));
+  first.say(dearToMove.byte(FALLBACKS).list(HOSTS, (out, host) => out.string(host)));
+  first.say(frameEnd());
+  frozen.add(first.host);
+  await pass(2500);
+  const next = present();
+  expect(next).not.toBe(first.host);
+
+  if (isFed) links.findLast((link) => link.host === next)!.say(frameEnd());
+  frozen.clear();
+  await pass(4000);
+  expect(present()).toBe(isFed ? next : first.host);
 });
 
 test('a share that no gateway reaches moves nobody', async () => {

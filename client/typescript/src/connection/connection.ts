@@ -473,6 +473,7 @@ export class Connection {
       return this.#dialAgain(0);
     }
     this.#chooser.onHeard();
+    if (message.kind === 'frameEnd' || message.kind === 'framePart') this.#chooser.onFrame(session);
     if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
     if (message.kind === 'welcome') {
       // It may name a new cluster, which was recovered without loss from ours. The old one then refuses that id.

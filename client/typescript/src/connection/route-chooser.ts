@@ -32,6 +32,8 @@ const REASONS = {
   sharesOutOfReach: 'it cannot reach some of the open shares',
   /** Only requests have failed, such as opens. A gateway that this one does not hear may serve them, and the open shares too. */
   unserved: 'it cannot serve a request, and another may',
+  /** The last gateway may only have stalled. It then has the shares long before this one has copied them. */
+  stillCopying: 'it has yet to copy the shares, and the last one has them',
   notice: 'it is about to stop',
   referral: 'another suits this process better',
 };
@@ -94,6 +96,8 @@ export class RouteChooser {
   /** Whether the gateway has said that another would take many seconds to copy the shares. */
   isDearToMove = false;
   readonly #searches = new Map<Reason, Search>();
+  /** The gateway that sent the latest frame, if the process is dear to move and has not been asked to leave it. */
+  #fedBy: string | undefined;
   #answerTimer: ReturnType<typeof setTimeout> | undefined;
   #silenceTimer: ReturnType<typeof setTimeout> | undefined;
   #ticks = 0;
@@ -168,6 +172,11 @@ export class RouteChooser {
     this.#ticksToScout = this.#scoutRestTicks = 0;
   }
 
+  onFrame(present: Session): void {
+    this.#fedBy = this.isDearToMove ? present.url : undefined;
+    this.#end('stillCopying');
+  }
+
   onNotice(present: Session): void {
     this.#end('referral');
     this.#begin('notice', this.addresses.allBut(present.url));
@@ -191,6 +200,8 @@ export class RouteChooser {
     this.#ticks++;
     for (const search of [...this.#searches.values()]) this.#tickSearch(search);
     if (this.#outOfTouch.length > 0 && !this.#searches.has('outOfTouch')) this.#scoutIfDue();
+    if (this.#fedBy && this.#fedBy !== present.url && present.ageTicks <= PREPARE_TICKS && !this.#searches.has('stillCopying'))
+      this.#begin('stillCopying', [this.#fedBy]);
     const others = this.addresses.allBut(present.url);
     if (others.length === 0) return;
     const isSilent = () => present.unheardTicks >= 1 + this.traveller.dialTicks() / 2;
@@ -370,6 +381,7 @@ export class RouteChooser {
   }
 
   #isReady(search: Search, pulse: Incoming<'pulse'>): boolean {
+    if (search.reason === 'stillCopying') return pulse.unavailable.length === 0;
     // A gateway is better if fewer of the shares take no commits there, or else if fewer cannot even be watched.
     const moreUnavailable = pulse.unavailable.length - this.traveller.unavailableShares().size;
     const worseBy = moreUnavailable + (pulse.refusedShares ?? 0) - this.#refusedShares || moreUnavailable;
@@ -419,6 +431,7 @@ export class RouteChooser {
   }
 
   #noteMove({ reason, roundTripMs }: Search): void {
+    this.#fedBy = undefined;
     // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
     if (
       reason === 'referral' &&

@@ -500,6 +500,9 @@ public final class Connection {
             }
             listener.onMessage(pulse);
         } else {
+            if (chooser != null && (message instanceof ToProcess.FrameEnd || message instanceof ToProcess.FramePart)) {
+                chooser.onFrame();
+            }
             listener.onMessage(message);
         }
     }

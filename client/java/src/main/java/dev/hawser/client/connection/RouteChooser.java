@@ -44,6 +44,8 @@ final class RouteChooser {
         OUT_OF_TOUCH("it is cut off, and another is not"),
         /** Only requests have failed, such as opens. A gateway that this one does not hear may serve them, and the open shares too. */
         UNSERVED("it cannot serve a request, and another may"),
+        /** The last gateway may only have stalled. It then has the shares long before this one has copied them. */
+        STILL_COPYING("it has yet to copy the shares, and the last one has them"),
         NOTICE("it is about to stop"),
         REFERRAL("another suits this process better");
 
@@ -74,6 +76,9 @@ final class RouteChooser {
     static final class Memory {
         /** See {@link ToProcess.Fallbacks#dearToMove}. */
         boolean isDearToMove;
+
+        /** The gateway that sent the latest frame, if the process is dear to move and has not been asked to leave it. */
+        private @Nullable String fedBy;
 
         private long trustsUntilMicros = Long.MIN_VALUE;
         private long declinesUntilMicros = Long.MIN_VALUE;
@@ -166,6 +171,11 @@ final class RouteChooser {
         end(Reason.NO_WELCOME);
     }
 
+    void onFrame() {
+        memory.fedBy = memory.isDearToMove ? present.address() : null;
+        end(Reason.STILL_COPYING);
+    }
+
     void onNotice() {
         end(Reason.REFERRAL);
         begin(Reason.NOTICE, others());
@@ -215,6 +225,13 @@ final class RouteChooser {
         List.copyOf(searches.values()).forEach(Search::tick);
         if (!outOfTouch.isEmpty() && !searches.containsKey(Reason.OUT_OF_TOUCH) && connection.isUp()) {
             scoutIfDue();
+        }
+        if (memory.fedBy != null
+                && !memory.fedBy.equals(present.address())
+                && present.isWelcomed()
+                && present.ageTicks() <= tuning.prepareTicks()
+                && !searches.containsKey(Reason.STILL_COPYING)) {
+            begin(Reason.STILL_COPYING, List.of(memory.fedBy));
         }
     }
 
@@ -505,7 +522,9 @@ final class RouteChooser {
         }
 
         private boolean isReady(ToProcess.Pulse pulse) {
-            if (reason != Reason.SHARES_OUT_OF_REACH) {
+            if (reason == Reason.STILL_COPYING) {
+                return pulse.unavailable().isEmpty();
+            } else if (reason != Reason.SHARES_OUT_OF_REACH) {
                 return compareToPresent(pulse) <= 0;
             }
             // When a group comes back, the candidate may only be the first to say so.
@@ -551,6 +570,7 @@ final class RouteChooser {
         }
 
         private void noteMove() {
+            memory.fedBy = null;
             // A gateway may seem well to its peers and yet drive its processes away. They go back only so often.
             if (reason == Reason.REFERRAL
                     && !(connection.holdsNothing() && ++memory.freeReferrals <= tuning.freeReferrals())) {

@@ -8,6 +8,8 @@
  *
  * <ul>
  *   <li>If its gateway has been silent for about 0.4 s, it takes the candidate that welcomes it first.
+ *   <li>If its shares are very large, and the next gateway has yet to copy them, it goes back as soon as the last one
+ *       answers and still has them.
  *   <li>If its gateway cannot reach some open share, it takes a candidate that reaches more of them. Until then the
  *       candidate is told of no other share, so it copies none in vain. The process asks ever more rarely, as the group
  *       itself may be down.

@@ -9,7 +9,11 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
+import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,5 +45,33 @@ class DearToMoveTest {
 
         assertThat(process.takeOne(ToProcess.Fallbacks.class).dearToMove()).isEqualTo(isDear);
         assertThat(process.take(ToProcess.Referral.class)).hasSize(isReferred ? 1 : 0);
+    }
+
+    @Test
+    void sharesThatAreStillBeingCopiedCountToo() {
+        scene.catalog.gateways = ADDRESSES;
+        scene.first.commit(scene.yard, filler("a", 150_000));
+        scene.second.servingCopies = false;
+        var process = new ScriptedProcess(scene);
+        process.say(new ToGateway.Hello(ToGateway.VERSION, 0, "", 0, List.of()).speakingUpTo(Versions.CLIENT.newest()));
+        process.askToOpen(scene.yard, scene.berth);
+        scene.runMillis(100);
+        process.say(new ToGateway.MayMove(ADDRESSES));
+        scene.runMillis(1_000);
+
+        assertThat(process.takeOne(ToProcess.Fallbacks.class).dearToMove()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"16, 2", "400, 8"})
+    void aLongQueueOfSharesIsCopiedSeveralAtATime(int shares, int atOnce) {
+        scene.first.servingCopies = false;
+        scene.process()
+                .askToOpen(IntStream.range(0, shares)
+                        .mapToObj(number -> scene.catalog.add("yard-" + number, 1))
+                        .toArray(ShareEntry[]::new));
+        scene.runMillis(100);
+
+        assertThat(scene.first.take(ToGroup.AskCopy.class)).hasSize(atOnce);
     }
 }

@@ -110,6 +110,23 @@ class FollowersFeedTest {
     }
 
     @Test
+    void aCopyThatALostFollowerOwesComesFromTheOtherAndNotFromTheLeader() {
+        crowd();
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        var late = new Writer(story, List.of("share1"), List.of(gateway));
+        story.passMillis(300);
+        sent.removeIf(sending -> sending.message() instanceof ToHub.CopyChunk);
+        int source = sources().getOrDefault(gateway.id(), leader);
+        story.cluster.meshes().tap((from, to, parcel) -> from != source || to.server() != gateway.id());
+
+        story.await(late.client.open(List.of("share0")));
+
+        assertThat(of(ToHub.CopyChunk.class).map(Sending::from)).contains(source).doesNotContain(leader);
+    }
+
+    @Test
     void aLoneWriterIsFedByTheLeaderAndGetsNoPledges() {
         Writer writer = writers.get(writers.size() - 1);
         writer.repeat("alone", tx -> writer.rewrite(tx, "share0", "n"));

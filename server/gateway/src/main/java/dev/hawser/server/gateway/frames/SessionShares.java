@@ -52,14 +52,16 @@ public final class SessionShares {
         return open.size() + aside.size() + joins.shareCount();
     }
 
-    /** Returns about how much of the heap the hub's copies of the open shares take. */
-    public long heldBytes() {
+    /** Returns about how much of the heap the hub's copies of all the shares take, if those that have yet to come are like the others. */
+    public long expectedBytes() {
         long bytes = 0;
-        for (OpenShare share : open.shares()) {
+        int copied = 0;
+        for (OpenShare share : all()) {
             ShareWindow window = share.tap().window();
             bytes += window == null ? 0 : window.version().bytes();
+            copied += window == null ? 0 : 1;
         }
-        return bytes;
+        return bytes / Math.max(1, copied) * count();
     }
 
     public int waitingJoins() {

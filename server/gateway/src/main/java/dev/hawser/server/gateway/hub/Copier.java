@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Copier {
     private static final int REPEAT_TICKS = 3;
+    private static final int MOST_AT_ONCE = 8;
+
+    /** Each pull has one chunk on its way, so a long queue, as for a reader of all shares, gets more of them. */
+    private static final int WAITING_SHARES_PER_PULL = 32;
+
     private static final int FIRST_PATIENCE_TICKS = 20;
     private static final int MAX_PATIENCE_TICKS = 80;
 
@@ -35,6 +40,7 @@ final class Copier {
     private final Deque<HeldShare> waiting = new ArrayDeque<>();
     private final List<Pull> pulls = new ArrayList<>();
     private int leaderOnlyTicks;
+    private int longestQueue;
 
     Copier(
             Loop loop,
@@ -107,7 +113,9 @@ final class Copier {
 
     void startMore() {
         pulls.removeIf(pull -> pull.share.isDiscarded());
-        while (pulls.size() < AskCopy.MOST_AT_ONCE && !waiting.isEmpty()) {
+        longestQueue = waiting.isEmpty() ? 0 : Math.max(longestQueue, waiting.size());
+        int atOnce = Math.min(AskCopy.USUALLY_AT_ONCE + longestQueue / WAITING_SHARES_PER_PULL, MOST_AT_ONCE);
+        while (pulls.size() < atOnce && !waiting.isEmpty()) {
             HeldShare share = waiting.remove();
             if (!share.isDiscarded()) {
                 start(share);
@@ -207,7 +215,8 @@ final class Copier {
             waitedTicks++;
             if (replica != FeedSource.LEADER
                     && waitedTicks >= (nextChunk == 0 || replica != source.current() ? REPEAT_TICKS : patienceTicks)) {
-                leaderOnlyTicks = LEADER_ONLY_TICKS;
+                // If the feed has left that follower too, its new source is asked next.
+                leaderOnlyTicks = replica == source.current() ? LEADER_ONLY_TICKS : leaderOnlyTicks;
                 restart();
             } else if (nextChunk > 0 && waitedTicks >= patienceTicks) {
                 // A slow network may need longer for a chunk than it was given.

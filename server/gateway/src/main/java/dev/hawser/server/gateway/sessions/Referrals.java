@@ -69,7 +69,7 @@ final class Referrals {
             } else if (session.move == null && session.canMove()) {
                 session.locate();
                 session.isDearToMove =
-                        loads.isDearToMove(session.frames.shares().heldBytes());
+                        loads.isDearToMove(session.frames.shares().expectedBytes());
                 Ring ring = rings.computeIfAbsent(session.usable, loads::ring);
                 session.misfit = ring.misfit(session.footprint);
                 session.tellFallbacks(ring);

@@ -3,6 +3,7 @@ package dev.hawser.server.store.feed;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.memory.Heap;
@@ -22,16 +23,17 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands out copies of shares, to hubs and to the targets of moves, a small chunk for each request and one chunk at a time, so that commits go on in between.
+ * Hands out copies of shares, to hubs and to the targets of moves, a small chunk for each request and each pass of the loop, so that commits go on in between.
  *
  * <p>A follower hands out copies too, to the hubs that it feeds. It only sends what it has, and leaves all other answers to the leader.
  *
  * <p>A copy shares this replica's threads and network with the commits, and a hub would take all of both. So while the
- * group is busy, all of them together get a fixed rate.
+ * group is busy, all of them together get one {@link CopyWindow}.
  *
  * <p>A frozen share keeps alive all that is overwritten later, and any number of hubs may be slow. So each chunk for a hub is cut from the
  * share as it then is, and the hub evens them out with the feed. A move's pass is frozen, and a target has one at a time.
@@ -42,7 +44,6 @@ import org.jspecify.annotations.Nullable;
 public final class Copies {
     private static final int LAPSE_TICKS = 100;
     private static final int MAX_CHUNK_BYTES = 128 << 10;
-    private static final int BUSY_BYTES_PER_MICRO = 32;
 
     private final GroupContext context;
     private final GroupState state;
@@ -50,26 +51,31 @@ public final class Copies {
     private final Map<Long, OpenCopy> open = new LinkedHashMap<>();
     private final Set<OpenCopy> asked = new LinkedHashSet<>();
 
+    private final CopyWindow window = new CopyWindow();
     private final boolean isFollower;
+    private final BooleanSupplier isCrowded;
 
     /** It counts on from the term, or from a random number above all terms, so that no two give out the same. */
     private long latestOpening;
 
     private long fedBytes;
     private boolean busy;
-    private boolean isServing;
+    private Timer nextServing = Timer.NONE;
+    private long nextServingAtMicros = Long.MAX_VALUE;
+    private int cutting;
     private long servedBytes;
 
-    public Copies(GroupContext context, GroupState state, FeedTail tail, int term) {
-        this(context, state, tail, term, false);
+    public Copies(GroupContext context, GroupState state, FeedTail tail, int term, BooleanSupplier isCrowded) {
+        this(context, state, tail, term, false, isCrowded);
     }
 
     /** Hubs ask a follower only while its group is busy. */
     static Copies ofFollower(GroupContext context, GroupState state, FeedTail tail) {
-        return new Copies(context, state, tail, context.loop().random().nextInt(1 << 30, Integer.MAX_VALUE), true);
+        return new Copies(context, state, tail, context.loop().random().nextInt(1 << 30, Integer.MAX_VALUE), true, () -> false);
     }
 
-    private Copies(GroupContext context, GroupState state, FeedTail tail, int term, boolean isFollower) {
+    private Copies(GroupContext context, GroupState state, FeedTail tail, int term, boolean isFollower, BooleanSupplier isCrowded) {
+        this.isCrowded = isCrowded;
         this.isFollower = isFollower;
         this.context = context;
         this.state = state;
@@ -152,10 +158,10 @@ public final class Copies {
         }
     }
 
-    /** A hub does not say when it gives a copy up. But one that has more than it pulls at once has given up those that are silent longest. */
+    /** A hub does not say when it gives a copy up. But if it has more than a few, it has probably given up those that are silent longest. */
     private void dropOneAbandoned() {
         open.values().stream()
-                .filter(copy -> countFor(copy.to) > ToGroup.AskCopy.MOST_AT_ONCE)
+                .filter(copy -> countFor(copy.to) > ToGroup.AskCopy.USUALLY_AT_ONCE)
                 .min(Comparator.comparingLong(copy -> copy.askedAtMicros))
                 .ifPresent(copy -> asked.remove(open.remove(copy.id)));
     }
@@ -187,13 +193,16 @@ public final class Copies {
         copy.askedAtMicros = context.nowMicros();
         boolean isLost = chunk == copy.latestNumber
                 && !context.courier().mayBeOnItsWay(copy.to, copy.sentBytes, context.nowMicros() - copy.sentAtMicros);
-        if (isLost || chunk == copy.latestNumber + 1) {
-            copy.askedNumber = Math.max(copy.askedNumber, chunk);
-            asked.add(copy);
-            if (!isServing) {
-                serve();
-            }
+        boolean isNext = chunk == copy.latestNumber + 1;
+        if (copy.isBeingCut || !(isLost || isNext)) {
+            return;
         }
+        if (isNext && copy instanceof HubCopy && !isCrowded.getAsBoolean()) {
+            window.onArrived(id);
+        }
+        copy.askedNumber = Math.max(copy.askedNumber, chunk);
+        asked.add(copy);
+        serveAfter(0);
     }
 
     /** Returns how much it has sent since the last call. */
@@ -224,23 +233,43 @@ public final class Copies {
                         > context.paths().silence().microsOf(LAPSE_TICKS));
     }
 
-    private void serve() {
-        isServing = !asked.isEmpty();
-        if (isServing) {
-            OpenCopy copy = asked.iterator().next();
-            copy.send(bytes -> onSent(copy, bytes));
+    private void serveAfter(long micros) {
+        long atMicros = context.nowMicros() + 1 + micros;
+        if (!asked.isEmpty() && atMicros < nextServingAtMicros) {
+            nextServing.cancel();
+            nextServingAtMicros = atMicros;
+            nextServing = context.loop().schedule(1 + micros, this::serve);
         }
     }
 
+    /** A cut waits its turn on the objects' thread, so several are under way at once. */
+    private void serve() {
+        nextServingAtMicros = Long.MAX_VALUE;
+        long waitMicros =
+                window.microsUntilRoom((long) cutting * chunkBytes(), isCrowded.getAsBoolean(), context.nowMicros());
+        if (waitMicros == 0 && !asked.isEmpty()) {
+            OpenCopy copy = asked.iterator().next();
+            asked.remove(copy);
+            copy.isBeingCut = true;
+            cutting++;
+            copy.send(bytes -> onSent(copy, bytes));
+        }
+        serveAfter(waitMicros);
+    }
+
     private void onSent(OpenCopy copy, int bytes) {
-        asked.remove(copy);
+        copy.isBeingCut = false;
+        cutting--;
         copy.sentBytes = bytes;
         servedBytes += bytes;
         copy.sentAtMicros = context.nowMicros();
         if (copy.isOver()) {
             open.remove(copy.id, copy);
         }
-        context.loop().schedule(1 + (busy || isFollower ? bytes / BUSY_BYTES_PER_MICRO : 0), this::serve);
+        if (busy || isFollower) {
+            window.onSent(copy.id, bytes, context.nowMicros());
+        }
+        serveAfter(0);
     }
 
     private abstract static class OpenCopy {
@@ -251,6 +280,7 @@ public final class Copies {
         long askedAtMicros;
         long sentAtMicros;
         int sentBytes;
+        boolean isBeingCut;
 
         OpenCopy(long id, Mailbox to) {
             this.id = id;

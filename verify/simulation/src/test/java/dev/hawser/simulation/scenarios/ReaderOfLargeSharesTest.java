@@ -1,0 +1,51 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.GatewaySettings;
+import dev.hawser.server.gateway.affinity.AffinitySettings;
+import dev.hawser.server.peers.ToHub;
+import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A reader has two gateways to choose from, and the one that it is not with would take for ever to copy its shares. */
+class ReaderOfLargeSharesTest {
+    private static final AffinitySettings ALL_ARE_DEAR = new AffinitySettings(Micros.ofSeconds(15), 0.125, 16, 0);
+
+    private final Scenario story = new Scenario(
+            Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 3).with(GatewaySettings.DEFAULT.withAffinity(ALL_ARE_DEAR)));
+    private final List<SimulatedServer> gateways = story.cluster.gateways().stream()
+            .filter(server -> !server.member().store())
+            .toList();
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_300, 2_500, 8_000})
+    void itsViewStandsStillForLittleLongerThanItsGateway(int stallMillis) {
+        var writer = new Writer(story, story.shares, gateways.subList(2, 3));
+        writer.repeat("add", tx -> writer.rewrite(tx, "share0", "n"));
+        var reader = new Writer(story, story.shares, gateways.subList(0, 2));
+        story.passMillis(3_000);
+        SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.server() == present.id()
+                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToHub.CopyChunk.class::isInstance));
+
+        present.process().pause(Micros.ofMillis(stallMillis));
+        story.passMillis(stallMillis + 1_500);
+
+        assertThat(reader.client.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
+        assertThat(sessionsAt(present)).isOne();
+    }
+
+    private int sessionsAt(SimulatedServer gateway) {
+        return Objects.requireNonNull(story.await(gateway.report()).gateway()).sessions();
+    }
+}
