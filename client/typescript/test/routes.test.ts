@@ -275,22 +275,25 @@ test('a process that is dear to move waits out a short silence, but not a frozen
   expect(connection.state).toBe('connected');
 });
 
-test.each([false, true])('it goes back to a gateway that has only stalled, unless the next has fed it: %s', async (isFed) => {
-  const { first, present, frozen, links } = await start();
-  const frameEnd = () => new Writer().byte(FRAME_END).varint(100).varint(0);
-  const dearToMove = new Writer().byte(255).bytes(Uint8Array.of(1, 1, 1));
-  first.say(dearToMove.byte(FALLBACKS).list(HOSTS, (out, host) => out.string(host)));
-  first.say(frameEnd());
-  frozen.add(first.host);
-  await pass(2500);
-  const next = present();
-  expect(next).not.toBe(first.host);
+test.each([false, true])(
+  'it goes back to a gateway that has only stalled, unless the next has fed it: %s',
+  async (isFed) => {
+    const { first, present, frozen, links } = await start();
+    const frameEnd = () => new Writer().byte(FRAME_END).varint(100).varint(0);
+    const dearToMove = new Writer().byte(255).bytes(Uint8Array.of(1, 1, 1));
+    first.say(dearToMove.byte(FALLBACKS).list(HOSTS, (out, host) => out.string(host)));
+    first.say(frameEnd());
+    frozen.add(first.host);
+    await pass(2500);
+    const next = present();
+    expect(next).not.toBe(first.host);
 
-  if (isFed) links.findLast((link) => link.host === next)!.say(frameEnd());
-  frozen.clear();
-  await pass(4000);
-  expect(present()).toBe(isFed ? next : first.host);
-});
+    if (isFed) links.findLast((link) => link.host === next)!.say(frameEnd());
+    frozen.clear();
+    await pass(4000);
+    expect(present()).toBe(isFed ? next : first.host);
+  },
+);
 
 test('a share that no gateway reaches moves nobody', async () => {
   const { links, first, present, lacking } = await start();

@@ -200,7 +200,12 @@ export class RouteChooser {
     this.#ticks++;
     for (const search of [...this.#searches.values()]) this.#tickSearch(search);
     if (this.#outOfTouch.length > 0 && !this.#searches.has('outOfTouch')) this.#scoutIfDue();
-    if (this.#fedBy && this.#fedBy !== present.url && present.ageTicks <= PREPARE_TICKS && !this.#searches.has('stillCopying'))
+    if (
+      this.#fedBy &&
+      this.#fedBy !== present.url &&
+      present.ageTicks <= PREPARE_TICKS &&
+      !this.#searches.has('stillCopying')
+    )
       this.#begin('stillCopying', [this.#fedBy]);
     const others = this.addresses.allBut(present.url);
     if (others.length === 0) return;

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,7 +120,13 @@ class FollowersFeedTest {
         story.passMillis(300);
         sent.removeIf(sending -> sending.message() instanceof ToHub.CopyChunk);
         int source = sources().getOrDefault(gateway.id(), leader);
-        story.cluster.meshes().tap((from, to, parcel) -> from != source || to.server() != gateway.id());
+        var isLost = new AtomicBoolean();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            if (Wiretap.unpack(to, parcel).stream().anyMatch(ToGroup.AskCopy.class::isInstance)) {
+                isLost.set(true);
+            }
+            return !isLost.get() || from != source || to.server() != gateway.id();
+        });
 
         story.await(late.client.open(List.of("share0")));
 

@@ -86,14 +86,22 @@ class SlowGatewayTest {
         assertThat(referrals).isZero();
     }
 
-    @Test
-    void onePauseMovesNobody() {
+    /** A process that gets no frames has last heard its gateway up to a probe before the pause, and so may leave by itself. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200})
+    void onePauseMovesNobodyWhoIsBeingFed(int phaseMillis) {
         settled(direct());
+        var writer = new Writer(story, story.shares, gateways.subList(1, 2));
+        writer.repeat("add", tx -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
+        story.passMillis(100 + phaseMillis);
+        hellos = 0;
 
         gateways.get(0).process().pause(Micros.ofMillis(300));
+        writer.stop();
         story.passMillis(5_000);
 
         assertThat(referrals).isZero();
+        assertThat(hellos).isZero();
     }
 
     @Test
