@@ -11,14 +11,20 @@ Reports: none. Harm: hang. State: open, without a test.
 1. Another reader was referred for the sake of load. Its next gateway began to copy all 400 shares, at the 32 MB/s that a busy store hands out to all together. The reader gave up after 10 s, and the copying went on for nobody. Later a second gateway began the same.
 2. The first reader's gateway lost half of a core to its host, probably for over 0.4 s on end. The reader took the first neighbour that answered, which was the one that was still copying. A frame needs all the shares, and that copy took 47 s.
 
-**Fix.** Both triggers are mended, and the long copy is not. A gateway tells a process whose shares take over 256 MB that it is dear to move. It waits out a silence of a second, and only a slow gateway or a store refers it.
+**Fix.** A gateway tells a process whose shares take over 256 MB that it is dear to move. It waits out a silence of a second, and only a slow gateway or a store refers it.
 
 A later run had such a stall of 94 s all the same. The gateways that copied all shares had default heaps of 2.9 GB, of which 2.5 stayed live, and they collected every two seconds. So a gateway's default heap is now half of its machine, as a store's is.
+
+A third had one of 42 s. Reading the code showed three more ways there, and all are mended:
+
+- A process that had left a stalled gateway never looked back, though that had its shares for ten more seconds. It now asks it until the next has sent a frame, and returns if it is ready first.
+- The next gateway counted only the shares that it had copied so far. So it told the process that it was no longer dear to move, and could refer it to a third. It now expects the others to be as large.
+- [Copies were slow.](../decisions/gateway/fast-copies.md) They now take under half of the time on a starved machine.
 
 **Cost.** Such a process leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60.
 
 **What is left.** If its gateway is really lost, the view still stands until the next has copied everything. And while shares wait for their copies, their entries keep whole pieces of the feed alive, which nothing counts. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies.
 
-**For users.** If a process with several hundred MB of shares loses its gateway under heavy load, and the next gateway lacks those shares, its view stands still for about a second for each 30 MB.
+**For users.** If a process with several hundred MB of shares loses its gateway for good, and the next gateway lacks those shares, its view stands still until that has copied them, which took 4 s for 165 MB on a starved machine.
 
-**Test.** For the triggers, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and its twin in `routes.test.ts`.
+**Test.** For what is mended, `ReaderOfLargeSharesTest`, `CopiesTest`, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and their twins in `routes.test.ts`.

@@ -130,7 +130,9 @@ class FollowersFeedTest {
 
         story.await(late.client.open(List.of("share0")));
 
-        assertThat(of(ToHub.CopyChunk.class).map(Sending::from)).contains(source).doesNotContain(leader);
+        assertThat(of(ToHub.CopyChunk.class).map(Sending::from))
+                .contains(source)
+                .doesNotContain(leader);
     }
 
     @Test

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReaderOfLargeSharesTest {
     private static final AffinitySettings ALL_ARE_DEAR = new AffinitySettings(Micros.ofSeconds(15), 0.125, 16, 0);
 
-    private final Scenario story = new Scenario(Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 2)
-            .with(GatewaySettings.DEFAULT.withAffinity(ALL_ARE_DEAR)));
+    private final Scenario story = new Scenario(
+            Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 2).with(GatewaySettings.DEFAULT.withAffinity(ALL_ARE_DEAR)));
     private final List<SimulatedServer> gateways = story.cluster.gateways().stream()
             .filter(server -> !server.member().store())
             .toList();

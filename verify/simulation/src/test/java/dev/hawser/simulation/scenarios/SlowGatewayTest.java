@@ -92,7 +92,8 @@ class SlowGatewayTest {
     void onePauseMovesNobodyWhoIsBeingFed(int phaseMillis) {
         settled(direct());
         var writer = new Writer(story, story.shares, gateways.subList(1, 2));
-        writer.repeat("add", tx -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
+        writer.repeat(
+                "add", tx -> writer.share(story.shares.get(0)).counter("n").add(tx, 1));
         story.passMillis(100 + phaseMillis);
         hellos = 0;
 

@@ -71,10 +71,17 @@ public final class Copies {
 
     /** Hubs ask a follower only while its group is busy. */
     static Copies ofFollower(GroupContext context, GroupState state, FeedTail tail) {
-        return new Copies(context, state, tail, context.loop().random().nextInt(1 << 30, Integer.MAX_VALUE), true, () -> false);
+        return new Copies(
+                context, state, tail, context.loop().random().nextInt(1 << 30, Integer.MAX_VALUE), true, () -> false);
     }
 
-    private Copies(GroupContext context, GroupState state, FeedTail tail, int term, boolean isFollower, BooleanSupplier isCrowded) {
+    private Copies(
+            GroupContext context,
+            GroupState state,
+            FeedTail tail,
+            int term,
+            boolean isFollower,
+            BooleanSupplier isCrowded) {
         this.isCrowded = isCrowded;
         this.isFollower = isFollower;
         this.context = context;
