@@ -386,13 +386,14 @@ export class RouteChooser {
   }
 
   #isReady(search: Search, pulse: Incoming<'pulse'>): boolean {
-    if (search.reason === 'stillCopying') return pulse.unavailable.length === 0;
     // A gateway is better if fewer of the shares take no commits there, or else if fewer cannot even be watched.
     const moreUnavailable = pulse.unavailable.length - this.traveller.unavailableShares().size;
     const worseBy = moreUnavailable + (pulse.refusedShares ?? 0) - this.#refusedShares || moreUnavailable;
-    if (search.reason !== 'sharesOutOfReach') return worseBy <= 0;
-    // When a group comes back, the candidate may only be the first to say so.
-    search.betterPulses = worseBy < 0 ? search.betterPulses + 1 : 0;
+    if (search.reason !== 'sharesOutOfReach' && search.reason !== 'stillCopying') return worseBy <= 0;
+    const isBetter = search.reason === 'stillCopying' ? pulse.unavailable.length === 0 : worseBy < 0;
+    // When a group comes back, the candidate may only be the first to say so. And one that has just woken may have yet to learn that
+    // it has lost its place in the feed.
+    search.betterPulses = isBetter ? search.betterPulses + 1 : 0;
     return search.betterPulses > 1;
   }
 

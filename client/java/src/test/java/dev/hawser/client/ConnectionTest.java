@@ -280,6 +280,30 @@ class ConnectionTest extends ClientStory {
         assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void itGoesBackToAStalledGatewayOnlyIfThatStillHasItsSharesAMomentAfterItWakes(boolean keepsThem) {
+        loop.passMillis(2_000);
+        String former = gateway.dialled.get(0);
+        gateway.send(new ToProcess.Fallbacks(List.of("a:1", "b:1"), true), new ToProcess.FrameEnd(100, 0));
+        var woken = new ScriptedGateway(loop);
+        woken.down.add(former);
+        gateway.others.put(former, woken);
+        gateway.frozen.add(former);
+        loop.passMillis(2_000);
+
+        woken.down.clear();
+        for (int millis = 0; millis < 1_000 && woken.lastProbe == 0; millis++) {
+            loop.passMillis(1);
+        }
+        woken.unavailable = keepsThem ? List.of() : List.of(YARD);
+        loop.passMillis(1_000);
+
+        assertThat(woken.takeAll(ToGateway.Hello.class))
+                .extracting(ToGateway.Hello::isSecondSession)
+                .isEqualTo(keepsThem ? List.of(true, false) : List.of(true));
+    }
+
     @Test
     void aSecondFrozenGatewayDoesNotMakeTheProcessRefuseCommits() {
         client.close();

@@ -522,13 +522,14 @@ final class RouteChooser {
         }
 
         private boolean isReady(ToProcess.Pulse pulse) {
-            if (reason == Reason.STILL_COPYING) {
-                return pulse.unavailable().isEmpty();
-            } else if (reason != Reason.SHARES_OUT_OF_REACH) {
+            if (reason != Reason.SHARES_OUT_OF_REACH && reason != Reason.STILL_COPYING) {
                 return compareToPresent(pulse) <= 0;
             }
-            // When a group comes back, the candidate may only be the first to say so.
-            betterPulses = compareToPresent(pulse) < 0 ? betterPulses + 1 : 0;
+            boolean isBetter =
+                    reason == Reason.STILL_COPYING ? pulse.unavailable().isEmpty() : compareToPresent(pulse) < 0;
+            // When a group comes back, the candidate may only be the first to say so. And one that has just woken may
+            // have yet to learn that it has lost its place in the feed.
+            betterPulses = isBetter ? betterPulses + 1 : 0;
             return betterPulses > 1;
         }
 

@@ -66,12 +66,34 @@ class DearToMoveTest {
     @CsvSource({"16, 2", "400, 8"})
     void aLongQueueOfSharesIsCopiedSeveralAtATime(int shares, int atOnce) {
         scene.first.servingCopies = false;
-        scene.process()
-                .askToOpen(IntStream.range(0, shares)
-                        .mapToObj(number -> scene.catalog.add("yard-" + number, 1))
-                        .toArray(ShareEntry[]::new));
+        scene.process().askToOpen(newShares(shares));
         scene.runMillis(100);
 
         assertThat(scene.first.take(ToGroup.AskCopy.class)).hasSize(atOnce);
+    }
+
+    @Test
+    void aShareThatAnotherProcessWantsTooDoesNotWaitForAllTheOthers() {
+        ShareEntry[] all = newShares(400);
+        scene.first.servingCopies = false;
+        scene.process().askToOpen(all);
+        scene.runMillis(10);
+        scene.process().askToOpen(all[399]);
+        scene.runMillis(150);
+
+        scene.first.servingCopies = true;
+        scene.runMillis(1_000);
+
+        assertThat(scene.first.take(ToGroup.AskCopy.class).stream()
+                        .map(ToGroup.AskCopy::share)
+                        .distinct()
+                        .limit(10))
+                .contains(all[399].id());
+    }
+
+    private ShareEntry[] newShares(int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> scene.catalog.add("yard-" + number, 1))
+                .toArray(ShareEntry[]::new);
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,7 +109,18 @@ final class Copier {
         leaderOnlyTicks = Math.max(0, leaderOnlyTicks - 1);
         pulls.forEach(Pull::tick);
         waiting.removeIf(HeldShare::isDiscarded);
+        if (waiting.size() > 1) {
+            putMostWantedFirst();
+        }
         startMore();
+    }
+
+    /** Otherwise all who come after a reader of all shares would wait as long as it does. Lanes change the counts meanwhile, so each is read once. */
+    private void putMostWantedFirst() {
+        NavigableMap<Integer, List<HeldShare>> byHolders = waiting.stream()
+                .collect(Collectors.groupingBy(share -> share.tap().holders(), TreeMap::new, Collectors.toList()));
+        waiting.clear();
+        byHolders.descendingMap().values().forEach(waiting::addAll);
     }
 
     void startMore() {

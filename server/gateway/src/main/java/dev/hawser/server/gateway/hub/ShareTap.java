@@ -188,6 +188,10 @@ public final class ShareTap {
         return applications.get() > 0;
     }
 
+    int holders() {
+        return holders.get();
+    }
+
     boolean isHeld() {
         return holders.get() > 0;
     }
