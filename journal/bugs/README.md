@@ -622,6 +622,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
+| [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
@@ -678,6 +679,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Many short leases make a holder of 0.4.0 lose a long one](short-leases-make-an-old-holder-lose-a-long-one.md) | none | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
+| [Spring's `hawser.trust` cannot name a file inside the application's jar](springs-trust-fails-inside-a-jar.md) | none | broken promise | fixed |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
