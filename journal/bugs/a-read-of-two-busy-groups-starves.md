@@ -21,4 +21,4 @@ No bytes change. But an earlier leader would set its clock by such a time, so ga
 
 **A regression, since fixed.** The tester of this fix fetched 24 busy keys in two shares of one group from TypeScript, with a round trip of 100 ms. All three calls failed at the deadline of 10 s, where they had taken about 8 s. Both clients kept `renewedFor` after a renewal that succeeded, and so took the round trips for further keys for lateness. They now appoint a time only after one that failed. `SmallCallsTest.aFarFetchOfBusyKeysInTwoSharesWaitsForNoAppointmentInVain` failed before that. From reading alone, `Batcher.proposeFrom` may also drop what a full batch leaves in `due`.
 
-**A round trip in vain.** That test later took 9.0 s, where it allows 8.5. Each further busy key cost three round trips, because the try after a whole renewal kept the newest answer even if that renewal had succeeded. Such a try cannot succeed on busy keys. That left time for only two renewals that a write happens to split, and there were four. Both clients now start the tries anew after a success, so a key costs two round trips and the fetch takes 4.9 s. With the needless appointments put back it takes 6.3 s, so the test's limit no longer catches those alone.
+**A round trip in vain.** That test later took 9.0 s, where it allows 8.5. Each further busy key cost three round trips, because the try after a whole renewal kept the newest answer even if that renewal had succeeded. Such a try cannot succeed on busy keys. That left time for only two renewals that a write happens to split, and there were four. Both clients now start the tries anew after a success, so a key costs two round trips and the fetch takes 4.9 s. With the needless appointments put back it takes 6.3 s, so the test now counts the appointments too.

@@ -38,7 +38,7 @@ Not in the sets: a merge that is under way.
 
 ## Format 11
 
-`05b0e515` has the first folders of this format. `79dd86aa` adds packed history, the directory's files of changes, and backups of format 5. Its generator failed once in `in-doubt` on a very busy machine, when a write of ballast found no majority, and the set is from its second run.
+`05b0e515` has the first folders of this format. `79dd86aa` adds packed history, the directory's files of changes, and backups of format 5. Its generator failed once in `in-doubt` on a very busy machine, when a write of ballast found no majority, and the set is from its second run. `a3e8d30a` has the fingerprints that came with the time keepers, quotas and archives.
 
 ## Choices
 

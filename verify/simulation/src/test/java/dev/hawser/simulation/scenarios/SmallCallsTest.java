@@ -8,10 +8,16 @@ import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Update;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.Wiretap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,6 +122,7 @@ class SmallCallsTest {
         List<Share> remotes = story.shares.stream()
                 .map(share -> story.await(stranger.findRemote(share)))
                 .toList();
+        Set<Long> appointments = noteAppointments();
         CompletableFuture<?> read = stranger.hawser()
                 .fetchAsync(now -> IntStream.range(0, 24)
                         .mapToObj(i -> cranesIn(remotes.get(i % 2)).require(now, i / 2))
@@ -129,6 +136,27 @@ class SmallCallsTest {
         }
 
         assertThat(read).isCompleted();
+        // Only a renewal that a write happens to split is a reason for one. The bug made one for nearly every key.
+        assertThat(appointments).hasSizeLessThan(6);
+    }
+
+    /** Collects the times that the stranger names although no answer has reached them. */
+    private Set<Long> noteAppointments() {
+        Set<Long> appointments = new HashSet<>();
+        var newest = new AtomicLong();
+        story.cluster.links().addTap((from, to, fromProcess, packet) -> {
+            if (!(fromProcess ? from : to).equals(stranger.name())) {
+                return;
+            }
+            for (Object message : Wiretap.unpack(fromProcess, packet)) {
+                if (message instanceof ToProcess.Fetched fetched) {
+                    newest.accumulateAndGet(fetched.extract().through(), Math::max);
+                } else if (message instanceof ToGateway.Fetch fetch && newest.get() > 0 && fetch.time() > newest.get()) {
+                    appointments.add(fetch.time());
+                }
+            }
+        });
+        return appointments;
     }
 
     private <T> T fetch(int roundTrips, int mostBytes, Function<ReadContext, T> block) {

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.activity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.EncodedParts;
@@ -41,8 +42,23 @@ class ActivityTest {
         assertThat(minute.keys())
                 .filteredOn(use -> use.key().equals(CRANE))
                 .satisfiesExactlyInAnyOrder(
-                        loser -> assertThat(loser.losses()).isBetween(ROUNDS / 20L, ROUNDS / 5L),
+                        loser -> assertThat(loser.losses()).isCloseTo(ROUNDS / 10, withinPercentage(10)),
                         winner -> assertThat(winner.writes()).isBetween(ROUNDS / 20L, ROUNDS / 5L));
+    }
+
+    @Test
+    void lossesAndWritesAreCountedExactlyWhileTheyAreFew() {
+        var activity = new Activity();
+        for (int round = 0; round < 600; round++) {
+            activity.tick(Micros.ofMillis(100L * round));
+            activity.onDenial("planner", "plan", new Denial(Denial.Reason.CONFLICT, 1, CRANE));
+            activity.onCommit("crane", "drive", writing(CRANE));
+        }
+
+        assertThat(ActivityReport.sum(activity.slices(), 5).keys())
+                .satisfiesExactlyInAnyOrder(
+                        loser -> assertThat(loser.losses()).isEqualTo(600),
+                        winner -> assertThat(winner.writes()).isEqualTo(600));
     }
 
     private static long commitsOf(ActivityReport report, Actor actor) {
