@@ -1,6 +1,6 @@
 # The cold starts, with five keepers and after
 
-While five keepers were the default, two cold starts were weakened: they demanded a refusal where 0.5.0 had served. With [whole groups as keepers](../decisions/cluster/leaders-rounds.md#whole-groups-as-keepers) they demand progress again. The author of that change wrote this page.
+While five keepers were the default, two cold starts were weakened: they demanded a refusal where 0.5.0 had served. With [whole groups as keepers](../decisions/cluster/leaders-rounds.md#whole-groups-as-keepers) they demand progress again. The author of that change wrote this page, and a second reader agrees with each verdict.
 
 | Test | It demands | Verdict |
 |---|---|---|

@@ -27,3 +27,7 @@ The tap now keeps a link for each socket, and puts each forgery just before the 
 | `SavedFoldersTest`, `RecoveryOfSavedFoldersTest`, `PythonTest`, the TypeScript client's tests | Saved folders took 100 s on average, of 240, and a TypeScript test 77 of 120 | The limits that end a hang are 600 s, and 300 s in TypeScript | Yes |
 
 The last three rows come from reading, and had not failed.
+
+## A second reading
+
+The reader wrote none of these changes, and agrees with the table but for two rows. `HttpCrowd` is looser: a crowd that fails nine times in ten now passes. `--busy-machine` is looser on real processes, since the simulation charges no processor time, and so cannot show an overload that feeds on that. Neither touches a check of safety.

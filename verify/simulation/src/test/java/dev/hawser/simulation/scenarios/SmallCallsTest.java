@@ -151,7 +151,9 @@ class SmallCallsTest {
             for (Object message : Wiretap.unpack(fromProcess, packet)) {
                 if (message instanceof ToProcess.Fetched fetched) {
                     newest.accumulateAndGet(fetched.extract().through(), Math::max);
-                } else if (message instanceof ToGateway.Fetch fetch && newest.get() > 0 && fetch.time() > newest.get()) {
+                } else if (message instanceof ToGateway.Fetch fetch
+                        && newest.get() > 0
+                        && fetch.time() > newest.get()) {
                     appointments.add(fetch.time());
                 }
             }
