@@ -20,7 +20,7 @@ import java.time.Duration;
  * @param slowTurnFactor a turn is slow beside another if its lease is over so many times as long
  * @param restFactor keys rest from slow turns so many times as long as one took. Quick writers then keep over half their rate
  * @param pipelinedCommands so many commands get a batch without waiting for the one in flight. At a port's peak they take 2 ms to arrive
- * @param crowdedCommits a sole data group can be crowded while so many commits in a tick join a batch that has one already
+ * @param crowdedCommits a data group can be crowded while so many commits in a tick join a batch that has one already
  * @param feedTailBytes the most of its feed that a replica keeps for hubs that have fallen behind
  * @param chunkBytes the size of the pieces of copies and checkpoints
  * @param handOverBytes a second thread changes the objects of more than so many bytes of commits. Fewer cost less than waking it
