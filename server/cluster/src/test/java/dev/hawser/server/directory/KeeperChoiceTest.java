@@ -65,7 +65,8 @@ class KeeperChoiceTest {
         List<GroupEntry> entries = IntStream.rangeClosed(0, groups.size())
                 .mapToObj(number -> GroupEntry.founded(number, groups.get(Math.max(0, number - 1)), 0, 0, false))
                 .toList();
-        return new Layout(groups.get(0).size(), true, servers, entries, StoreSet.first(upTo(stores)), Merges.NONE, Splits.NONE);
+        return new Layout(
+                groups.get(0).size(), true, servers, entries, StoreSet.first(upTo(stores)), Merges.NONE, Splits.NONE);
     }
 
     /** Returns groups that share no store. */

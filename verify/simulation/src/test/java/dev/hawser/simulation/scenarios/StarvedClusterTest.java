@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three stores, and a gateway apart. Their hosts withhold processor time. */
+@SuppressWarnings("NullAway.Init") // Each test founds the cluster that it needs.
 class StarvedClusterTest {
     private final Dice dice = new Dice(1);
     private Scenario story;
