@@ -588,6 +588,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A split of the servers ends the lease of a holder that reaches every gateway](a-split-of-the-servers-ends-a-live-holders-lease.md) | none | broken promise | fixed |
 | [A starved client sweeps its calls, and reads no frames](a-starved-client-sweeps-and-reads-nothing.md) | none | broken promise | fixed |
 | [A starved cluster aborts calls as conflicts, and does not refuse them](a-starved-cluster-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
+| [A store's gateway kept whole copies that only shortcuts still held](a-store-keeps-copies-for-shortcuts.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |

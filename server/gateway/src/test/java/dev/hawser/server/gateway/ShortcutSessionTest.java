@@ -144,6 +144,25 @@ class ShortcutSessionTest {
     }
 
     @Test
+    void theObjectsGoOnceOnlyShortcutsHaveHeldTheShareForLongAndComeBackForAMainSession() {
+        long idleMillis = GatewaySettings.DEFAULT.idleShareMicros() / 1_000 + 3_000;
+        scene.first.commit(yard, Scene.add("k", 1));
+        scene.first.take(ToGroup.AskCopy.class);
+        scene.runMillis(idleMillis);
+        assertThat(scene.first.take(ToGroup.AskCopy.class)).isEmpty();
+
+        main.disconnect();
+        scene.runMillis(idleMillis);
+        assertThat(unavailableByShortcut()).isEmpty();
+        scene.first.commit(yard, Scene.add("k", 1));
+
+        assertThat(scene.process(yard).counters(yard)).containsEntry("k", 2L);
+        assertThat(scene.first.take(ToGroup.AskCopy.class))
+                .extracting(ToGroup.AskCopy::extent)
+                .containsExactly(ToGroup.AskCopy.Extent.NOTHING, ToGroup.AskCopy.Extent.OBJECTS);
+    }
+
+    @Test
     void aShortcutWhoseViewIsOlderThanTheTailGetsNoFrameAndIsToldSo() {
         ScriptedProcess lone = shortcutWithoutAMainSession();
         TxId id = ask(lone);

@@ -542,8 +542,15 @@ final class FollowedGroup {
         if ((idleMicros > keepIdleMicros || isTooDear || share.tap().isDeleted()) && dropIfUnheld(share)) {
             return;
         }
+        share.unreadSweeps = share.tap().areObjectsUnused() ? share.unreadSweeps + 1 : 0;
         if (share.isLive() && share.isTailOnly()) {
             return;
+        } else if (share.isLive()
+                && silence.microsOf(SWEEP_TICKS) * share.unreadSweeps > settings.idleShareMicros()
+                && share.tap().isHeld()
+                && share.tap().tryForgoObjects()) {
+            // Shortcuts stay for good, and would keep a copy in the store's heap that one passing process has asked for.
+            load(share.tap());
         } else if (share.isLive()) {
             folder.finishIfOvertaken(share, limitBytes);
             shortenTail(share, sweep);

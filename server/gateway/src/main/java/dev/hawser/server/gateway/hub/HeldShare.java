@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A live share that is sealed keeps its base and tail, and is handed to its new group. It is then <em>resuming</em>: it keeps that
  * group's entries aside until those that it has missed since the seal have come.
  *
- * <p>A share that only shortcuts have asked for is <em>tail-only</em>. Their processes have its objects, so its base is neither copied nor
+ * <p>A share that only shortcuts have lately asked for is <em>tail-only</em>. Their processes have its objects, so its base is neither copied nor
  * kept up, and its entries stay in the {@link RecentSteps}.
  */
 final class HeldShare {
@@ -68,6 +68,9 @@ final class HeldShare {
     boolean isAwaitedAgain;
 
     int idleSweeps;
+
+    /** For how many sweeps no holder has needed its objects. */
+    int unreadSweeps;
 
     /** How many bytes of entries have left its tail since a session last held it. */
     private long foldedIdleBytes;

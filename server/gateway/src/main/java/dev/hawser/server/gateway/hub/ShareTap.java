@@ -2,7 +2,6 @@ package dev.hawser.server.gateway.hub;
 
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +16,18 @@ public final class ShareTap {
     private static final AtomicReferenceFieldUpdater<ShareTap, @Nullable ShareWindow> WINDOW =
             AtomicReferenceFieldUpdater.newUpdater(ShareTap.class, ShareWindow.class, "window");
 
+    private static final int NO_OBJECTS = -1;
+
     private final int share;
     private final GroupProgress progress;
     private final int move;
     private final long sealTime;
     private final AtomicInteger holders;
     private final AtomicInteger applications;
-    private final AtomicBoolean needsObjects;
+
+    /** How many of the holders need the objects, or {@link #NO_OBJECTS} while the hub keeps only the tail. */
+    private final AtomicInteger readers;
+
     private volatile @Nullable ShareTap successor;
 
     /** The group that the share has left, until there is a window. The share may have yet to come from there. */
@@ -35,7 +39,7 @@ public final class ShareTap {
     private volatile long slowDownloadAt = Long.MIN_VALUE;
 
     ShareTap(int share, GroupProgress progress, int move) {
-        this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger(), new AtomicBoolean());
+        this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger(), new AtomicInteger(NO_OBJECTS));
     }
 
     private ShareTap(
@@ -45,8 +49,8 @@ public final class ShareTap {
             long sealTime,
             AtomicInteger holders,
             AtomicInteger applications,
-            AtomicBoolean needsObjects) {
-        this.needsObjects = needsObjects;
+            AtomicInteger readers) {
+        this.readers = readers;
         this.applications = applications;
         this.share = share;
         this.progress = progress;
@@ -58,7 +62,7 @@ public final class ShareTap {
     /** Ends this tap, and returns its successor. It must be called before the old group's closed time passes the seal. */
     ShareTap moveTo(GroupProgress group, int nextMove, long nextSealTime) {
         publish(null);
-        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, applications, needsObjects);
+        var next = new ShareTap(share, group, nextMove, nextSealTime, holders, applications, readers);
         next.source = progress;
         successor = next;
         return next;
@@ -130,12 +134,21 @@ public final class ShareTap {
     }
 
     boolean needsObjects() {
-        return needsObjects.get();
+        return readers.get() != NO_OBJECTS;
     }
 
     /** Notes that a holder needs more than the tail, and tells whether it is the first. */
     boolean askForObjects() {
-        return !needsObjects.getAndSet(true);
+        return readers.getAndUpdate(count -> Math.max(count, 0) + 1) == NO_OBJECTS;
+    }
+
+    boolean areObjectsUnused() {
+        return readers.get() == 0;
+    }
+
+    /** Goes back to needing only the tail, unless a holder needs more, and tells whether it did. */
+    boolean tryForgoObjects() {
+        return readers.compareAndSet(0, NO_OBJECTS);
     }
 
     /** Tells whether the share has been deleted. It says so before the closed time passes the deletion. */
@@ -171,7 +184,10 @@ public final class ShareTap {
     }
 
     /** Undoes one {@link Hub#hold}. */
-    public void release() {
+    public void release(boolean neededObjects) {
+        if (neededObjects) {
+            readers.decrementAndGet();
+        }
         invariant(holders.decrementAndGet() >= 0, "share %s is released more often than held", share);
     }
 

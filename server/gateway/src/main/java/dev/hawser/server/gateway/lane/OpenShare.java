@@ -5,7 +5,7 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
 
 /** A share that a session holds, with the session's right to it. */
-public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator) implements UsedShare {
+public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator, boolean needsObjects) implements UsedShare {
     @Override
     public int group() {
         return tap.progress().group();
@@ -16,7 +16,7 @@ public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolea
         if (!forAnOperator) {
             tap.countApplications(-1);
         }
-        tap.release();
+        tap.release(needsObjects);
     }
 
     /** Says that its copy does not fit. Room may come free, and another gateway may have some. */

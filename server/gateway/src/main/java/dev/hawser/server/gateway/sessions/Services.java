@@ -110,7 +110,7 @@ record Services(
             if (!forAnOperator) {
                 tap.countApplications(1);
             }
-            held.add(new OpenShare(share, tap, identity.may(Right.WRITE, share.name()), forAnOperator));
+            held.add(new OpenShare(share, tap, identity.may(Right.WRITE, share.name()), forAnOperator, needsObjects));
         }
         return held;
     }
