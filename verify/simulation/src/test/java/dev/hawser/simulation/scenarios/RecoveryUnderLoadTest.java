@@ -6,6 +6,7 @@ import dev.hawser.Transaction;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHub;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -19,10 +20,12 @@ import org.junit.jupiter.api.Test;
 class RecoveryUnderLoadTest {
     private static final int BLOB_BYTES = 10_000;
 
-    private final Scenario story = new Scenario(3, 3, 3);
+    private Scenario story = new Scenario(3, 3, 3);
 
     @Test
-    void aBusyGroupGivesOutCopiesAtAPaceAndAQuietOneAtOnce() {
+    void aCrowdedLeaderGivesOutCopiesAtAPaceWhileItIsBusyAndOtherwiseAtOnce() {
+        Shape plain = Shape.plain(3, 3, 1);
+        story = new Scenario(Shapes.of(plain, plain.loops(), plain.latencyMicros(), Shapes.alwaysCrowded()));
         var writer = new Writer(story, List.of("share0"));
         story.await(writer.client.hawser().runAsync(tx -> {
             for (int key = 0; key < 400; key++) {
@@ -30,6 +33,11 @@ class RecoveryUnderLoadTest {
             }
         }));
         story.passMillis(300);
+        int leader = story.leaderOf("share0").id();
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.server() == leader
+                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToGroup.AskCopy.class::isInstance));
         long quietMillis = millisForANewGatewayToCopy();
 
         writer.repeat("busy", tx -> writeBlob(writer, tx, 0));

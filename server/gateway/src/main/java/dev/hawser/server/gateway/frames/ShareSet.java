@@ -41,7 +41,8 @@ final class ShareSet {
             return false;
         }
         take(id);
-        add(new OpenShare(share.entry(), share.tap().latest(), share.writable(), share.forAnOperator(), share.needsObjects()));
+        add(new OpenShare(
+                share.entry(), share.tap().latest(), share.writable(), share.forAnOperator(), share.needsObjects()));
         return true;
     }
 
@@ -75,7 +76,11 @@ final class ShareSet {
     /** Changes the rights, and keeps the holds. */
     void allowWriting(Predicate<String> writable) {
         inOrder.replaceAll((id, share) -> new OpenShare(
-                share.entry(), share.tap(), writable.test(share.entry().name()), share.forAnOperator(), share.needsObjects()));
+                share.entry(),
+                share.tap(),
+                writable.test(share.entry().name()),
+                share.forAnOperator(),
+                share.needsObjects()));
         inOrder.forEach(byId::put);
         shares = null;
     }

@@ -549,7 +549,8 @@ final class FollowedGroup {
                 && silence.microsOf(SWEEP_TICKS) * share.unreadSweeps > settings.idleShareMicros()
                 && share.tap().isHeld()
                 && share.tap().tryForgoObjects()) {
-            // Shortcuts stay for good, and would keep a copy in the store's heap that one passing process has asked for.
+            // Shortcuts stay for good, and would keep a copy in the store's heap that one passing process has asked
+            // for.
             load(share.tap());
         } else if (share.isLive()) {
             folder.finishIfOvertaken(share, limitBytes);

@@ -5,7 +5,8 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.hub.ShareTap;
 
 /** A share that a session holds, with the session's right to it. */
-public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator, boolean needsObjects) implements UsedShare {
+public record OpenShare(ShareEntry entry, ShareTap tap, boolean writable, boolean forAnOperator, boolean needsObjects)
+        implements UsedShare {
     @Override
     public int group() {
         return tap.progress().group();
