@@ -1,4 +1,5 @@
 import type { Browser, Page } from 'playwright-core';
+import { newPage } from '../../../verify/web/testing/browser.js';
 import { Proxy } from '../../../verify/web/testing/proxy.js';
 
 /** A person at a console, whose link to the cluster passes through a proxy. A place is a share, a space and a slot. */
@@ -20,7 +21,7 @@ export class Planner {
     prepare?: (page: Page) => Promise<unknown>,
   ): Promise<Planner> {
     const { gateways } = await (await fetch(`${address}config.json`)).json();
-    const page = await browser.newPage({
+    const page = await newPage(browser, {
       viewport: { width: 1440, height: 900 },
       deviceScaleFactor,
       reducedMotion: 'reduce',
@@ -29,7 +30,7 @@ export class Planner {
     await page.route('**/config.json', (route) => route.fulfill({ json: { gateways: [planner.link.address] } }));
     await prepare?.(page);
     await page.goto(`${address}?planner=${name}`);
-    await page.locator('.box').first().waitFor({ timeout: 60_000 });
+    await page.locator('.box').first().waitFor();
     return planner;
   }
 

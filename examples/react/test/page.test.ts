@@ -4,7 +4,7 @@ import { createServer, type ViteDevServer } from 'vite';
 import { afterAll, beforeAll, expect, onTestFinished, test } from 'vitest';
 import { Hawser } from '../../../client/typescript/src/index.js';
 import { doubtOn, endDoubt } from '../../../client/typescript/test/support/scripted-gateway.js';
-import { launchBrowser } from '../../../verify/web/testing/browser.js';
+import { launchBrowser, newPage } from '../../../verify/web/testing/browser.js';
 import { JavaProgram } from '../../../verify/web/testing/java.js';
 import { Proxy } from '../../../verify/web/testing/proxy.js';
 import { Tap } from '../../../verify/web/testing/tap.js';
@@ -24,7 +24,7 @@ beforeAll(async () => {
 afterAll(() => Promise.all([browser?.close(), server?.close(), cluster.stop()]));
 
 async function visit(prepare?: (page: Page) => Promise<unknown>, query = `?addresses=${addresses}`): Promise<Page> {
-  const page = await browser.newPage();
+  const page = await newPage(browser);
   await prepare?.(page);
   const errors: Error[] = [];
   page.on('pageerror', (error) => errors.push(error));
@@ -33,7 +33,7 @@ async function visit(prepare?: (page: Page) => Promise<unknown>, query = `?addre
     expect(errors).toEqual([]);
   });
   await page.goto(`${server.resolvedUrls!.local[0]}${query}`);
-  await page.getByText('(connected)').waitFor({ timeout: 60_000 });
+  await page.getByText('(connected)').waitFor();
   return page;
 }
 
@@ -151,7 +151,7 @@ test('a plate is taken once, without its spaces, and a second arrival is explain
 });
 
 test('a page whose share cannot be opened says so, and can try again', async () => {
-  const page = await browser.newPage();
+  const page = await newPage(browser);
   onTestFinished(() => page.close());
   // Only a session's first message, the hello, gets through.
   await page.addInitScript(`window.isMute = true;
@@ -160,11 +160,11 @@ test('a page whose share cannot be opened says so, and can try again', async () 
     }`);
   await page.goto(`${server.resolvedUrls!.local[0]}?addresses=${addresses}`);
 
-  await page.getByRole('alert').getByText('Try again').waitFor({ timeout: 60_000 });
+  await page.getByRole('alert').getByText('Try again').waitFor();
   await page.evaluate('window.isMute = false');
   await page.getByText('Try again').click();
 
-  await page.getByText('(connected)').waitFor({ timeout: 60_000 });
+  await page.getByText('(connected)').waitFor();
 });
 
 test('a provider keeps one connection and only the shares in use, and leaves nothing when it unmounts', async () => {

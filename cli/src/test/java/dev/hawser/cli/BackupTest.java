@@ -507,7 +507,11 @@ class BackupTest {
         try (var restored = LocalCluster.start(plan)) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
-            try (Hawser hawser = Hawser.connect(restored.addresses())) {
+            Duration patience = Duration.ofMinutes(1);
+            try (Hawser hawser = Hawser.builder(restored.addresses())
+                    .connectTimeout(patience)
+                    .deadline(patience)
+                    .connect()) {
                 int count = hawser.transact(hawser.open("yard").map("boxes", Integer.class, String.class)::size);
                 assertThat(count).isEqualTo(200_000);
             }

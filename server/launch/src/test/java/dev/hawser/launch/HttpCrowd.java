@@ -2,8 +2,6 @@ package dev.hawser.launch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -12,7 +10,7 @@ import java.util.concurrent.Callable;
 
 /** Judges the statuses that many callers get at once. */
 final class HttpCrowd {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final int MOST_CROWDS = 4;
 
     private HttpCrowd() {}
 
@@ -21,16 +19,14 @@ final class HttpCrowd {
      * little processor time it has, so if all that had room ran out of time, the whole crowd does come again. One that got only 429 fails.
      */
     static void assertSomeGet(Set<Object> successes, Callable<Collection<?>> crowd) throws Exception {
-        Instant end = Instant.now().plus(PATIENCE);
+        int crowds = 0;
         Set<Object> allowed = new HashSet<>(Set.of(429, 503));
         allowed.addAll(successes);
         Set<Object> statuses;
         do {
             statuses = Set.copyOf(crowd.call());
             assertThat(statuses).isSubsetOf(allowed);
-        } while (Collections.disjoint(statuses, successes)
-                && statuses.contains(503)
-                && Instant.now().isBefore(end));
+        } while (Collections.disjoint(statuses, successes) && statuses.contains(503) && ++crowds < MOST_CROWDS);
         assertThat(statuses).containsAnyElementsOf(successes);
     }
 }
