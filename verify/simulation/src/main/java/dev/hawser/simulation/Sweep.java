@@ -17,7 +17,7 @@ public final class Sweep {
         long end = firstSeed + count;
         Runnable worker = () -> {
             for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
-                Verdict verdict = Simulation.run(seed);
+                Verdict verdict = runOnAThreadOfItsOwn(seed);
                 synchronized (next) {
                     if (!listener.test(verdict)) {
                         next.set(end);
@@ -33,5 +33,11 @@ public final class Sweep {
         } finally {
             pool.shutdown();
         }
+    }
+
+    /** A thread keeps a call that never ends, such as one of a process that was killed, and with it that seed's whole cluster. */
+    private static Verdict runOnAThreadOfItsOwn(long seed) {
+        return CompletableFuture.supplyAsync(() -> Simulation.run(seed), task -> new Thread(task, "seed").start())
+                .join();
     }
 }
