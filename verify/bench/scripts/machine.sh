@@ -101,12 +101,14 @@ start_server() {
 
 is_listening() { (: <>"/dev/tcp/$1/$PORT") 2>/dev/null; }
 
+is_ready() { curl -sf --max-time 1 -o /dev/null "http://$1:$MONITOR_PORT/ready"; }
+
 # A process that finds only some of the gateways up would crowd onto those.
 await_servers() {
   local host
   for host in "${first_servers[@]}"; do
-    until is_listening "$host"; do
-      ((SECONDS < 120)) || { echo "The server on $host has not started." >&2 && exit 1; }
+    until is_ready "$host"; do
+      ((SECONDS < 180)) || { echo "The server on $host is not ready." >&2 && exit 1; }
       sleep 0.5
     done
   done
@@ -129,7 +131,13 @@ restore() {
   esac
 }
 
+# As an operator would, it lets the last store catch up first. The limit keeps it from running into the next one's turn.
 restart() {
+  local host limit=$((SECONDS + 10))
+  for host in "${stores[@]}"; do
+    until is_ready "$host" || ((SECONDS >= limit)); do sleep 0.2; done
+  done
+  echo "$EPOCHREALTIME stopping $id" >>"$out/stages.log"
   kill -TERM "$server"
   wait "$server" || true
   start_server
