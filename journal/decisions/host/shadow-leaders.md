@@ -66,6 +66,22 @@ The shadow alone.
 
 **It costs** a follower about 30% of a core while it is cold, which at the port's load is about a minute and a half, and by our estimate 3% after that. The leader copies at most a tenth of its messages meanwhile.
 
+## In a rolling restart
+
+The last store to stop must hand over to one that has restarted. In a run on one machine it chose the one that had listened for 11 s, and not the one with 25. Among equally fit followers, a leader now passes over one that has run for under 90 s, and for 10 s less than another.
+That may cost one more handover, to a warm store. With several groups it may give one store most of the leads until the planner spreads them. **We have not measured the gain,** which we infer from the tables above. `BestLeaderTest` has the story.
+
+On 46 machines, at full `peak`, an earlier rolling restart was played to its last stop but left no report. These are from its drivers' logs, in which 1,000 to 4,000 calls failed in each 5 s without any fault.
+
+| Stopped | Thousand commits a second, by 5 s | Failed calls, about |
+|---|---|---|
+| The leader. Its successor's host withheld 2 to 3 of 6 cores | 54; 38; 40; 55; 71; 63 | 185,000 |
+| A follower | 59; 59; 60; 60 | No more than before |
+| The leader. Its successor had run for 45 s, on a fair host | 53; 61; 63; 61 | 12,000 |
+| A gateway | 61; 59; 61 | No more than before |
+
+In the third row the new leader's thread ran or awaited a core for 85 to 95% of the next 15 s, and its lane, with the hot entries' turns, for as much from the eighth second on.
+
 ## What is left
 
 - About 60 units are still thrown away at a takeover. Half are in the mesh, Netty and the JDK, which the shadow does not reach.

@@ -8,6 +8,8 @@ import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.peers.Paths;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +20,11 @@ final class LeadTransfers {
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
     private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
+
+    /** A follower of a busy group takes about this long to practise leading. */
+    private static final long WARM_MICROS = Micros.ofSeconds(90);
+
+    private static final long CLEARLY_LATER_MICROS = Micros.ofSeconds(10);
 
     private final Control control;
     private final int group;
@@ -80,14 +87,25 @@ final class LeadTransfers {
         }
     }
 
-    /** Leaves out the candidates that are short of processor time, unless all are, and then those with a clearly worse latency. */
+    /** Leaves out the candidates that are short of processor time, unless all are, and then those with a clearly worse latency or colder code. */
     private List<Integer> withTimeToSpare(List<Integer> candidates) {
         List<Integer> others = candidates.stream()
                 .filter(server -> !control.paths().liveness().isFarBusier(server))
                 .toList();
         List<Integer> fit = others.isEmpty() ? candidates : others;
         List<Integer> slower = RoundTrips.slowerOf(fit, control.paths());
-        return fit.stream().filter(server -> !slower.contains(server)).toList();
+        return warmest(fit.stream().filter(server -> !slower.contains(server)).toList());
+    }
+
+    /** Leaves out those that have started clearly later than another, as in a rolling restart, and have had less time to compile their code. */
+    private List<Integer> warmest(List<Integer> candidates) {
+        Map<Integer, Long> uptimes = candidates.stream()
+                .collect(Collectors.toMap(server -> server, control.paths().liveness()::uptimeMicros));
+        long longestMicros = uptimes.values().stream().reduce(0L, Math::max);
+        long leastMicros = Math.min(WARM_MICROS, longestMicros - CLEARLY_LATER_MICROS);
+        return candidates.stream()
+                .filter(server -> uptimes.get(server) >= leastMicros)
+                .toList();
     }
 
     private void explainWaitFor(int server) {

@@ -193,6 +193,24 @@ class BestLeaderTest {
         assertThat(writers.longestWaitMillis()).isLessThan(520);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void inARollingRestartTheLeadGoesToTheStoreThatHasRunForLonger(int index) {
+        List<SimulatedServer> followers =
+                stores.stream().filter(store -> store != first).toList();
+        for (SimulatedServer follower : List.of(followers.get(index), followers.get(1 - index))) {
+            follower.stop();
+            story.passMillis(3_000);
+            follower.start();
+            story.passMillis(10_000);
+        }
+
+        first.stop();
+        story.passMillis(600);
+
+        assertThat(leader()).isEqualTo(followers.get(index));
+    }
+
     @Test
     void aSlowFollowerThatWinsByItsLongerLogSoonHandsOver() {
         SimulatedServer better = slowOneFollowerButNot(0);
