@@ -336,3 +336,9 @@ With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that 
 2. **Our own load doubles the floor.** Gateways and clients send as many packets as the prototype's, but take three times its processor time.
 3. **Queued entries fill the leader's lane.** We suspected their turns by the shortcut, as in the fourth visit. With those going by the gateways, the lane took 0.21 cores, but the handoff was 16.2 ms as before, and 126,415 calls failed. That is one run of 120 s on the same machines, in which one follower lost 37% of its time and a view stood still for 42 s. So the shortcut stays.
 4. A successor drains a backlog at about 80,000 commits a second, so each second that is lost takes three to make up.
+
+## The tenth visit
+
+### The question
+
+In [the crowd](../../decisions/verify/crowd.md#on-a-thousand-machines), queued entries filled the leader's one lane for minutes. Does a second lane on the stores end that? And what do a rolling restart, a lost follower, a lost gateway, a starved leader and a restart of all stores cost at the full rate?
