@@ -2,7 +2,7 @@
 
 **Status: current.**
 
-**All three goals are missed, and no local change brings them near.** In [the release's runs](../../../docs/performance/runs/one-machine.json), made by [release.py](one-log-moves/release.py), one client makes 119,000 to 148,000 moves a second, for a goal of 260,000. Four make 162,000 to 173,000, for 205,000. A move costs the servers 29 to 39 µs, for 23.
+**All three goals are missed, and no local change brings them near.** In [the release's runs](../../runs/0.4.0/reports/one-machine.json), made by [release.py](one-log-moves/release.py), one client makes 119,000 to 148,000 moves a second, for a goal of 260,000. Four make 162,000 to 173,000, for 205,000. A move costs the servers 29 to 39 µs, for 23.
 
 ## The limits
 
@@ -94,7 +94,7 @@ So only fewer frames would save much. A beat of 40 ms would halve them, but add 
 ## Forty minutes of heap
 
 [heap.py](one-log-moves/heap.py) ran a quarter of `peak` on `b1635bc9a`, with heaps of 1.5 GB and 2 GB of history. **We found no leak, but the goal is not shown.** The machine was overloaded, so the run carried only 6,000 to 12,000 of the 16,500 commits a second.
-In its last minutes other work took most cores, and it carried a few hundred. We stopped it before its checks had ended. [These are all samples](../../../docs/performance/runs/forty-minutes.txt).
+In its last minutes other work took most cores, and it carried a few hundred. We stopped it before its checks had ended. [These are all samples](../../runs/0.4.0/reports/forty-minutes.txt).
 
 | Live heap, MiB | Minute 10 | 36 | 40 |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 **Status: current.**
 
 The port's 3,150 processes are to run as operating-system processes on 1,000 machines, through five calm minutes and six faults. That run is costly, and is made once. So the question was what in `bench` would
-break at that size, or when machines go missing. [benchmarks.md](../../../docs/benchmarks.md#on-a-crowd-of-small-machines) says how a crowd works now. **Only 500 machines could be had, and [the last part](#on-500-machines) has that run.**
+break at that size, or when machines go missing. [benchmarks.md](../../../docs/benchmarks.md#on-a-crowd-of-small-machines) says how a crowd works now. **Only 500 machines could be had, both [with 0.4.0](#on-500-machines) and [with 0.6.0](#the-crowd-of-060).**
 
 ## What parts could not do
 
@@ -103,7 +103,7 @@ So far 158 processes have shared each JVM and each machine. Does the port keep i
 ## It stays right, but it is slow
 
 **There was no violation.** All 473 members finished, so every share's tallies were checked. All 22,933 unknown outcomes were resolved, and 18,434 final copies were equal.
-**The target for speed was missed by far.** [The report](../../../docs/performance/runs/crowd.json) has the figures, less each machine's own and two of the timelines.
+**The target for speed was missed by far.** [The report](../../runs/0.4.0/reports/crowd.json) has the figures, less each machine's own and two of the timelines.
 
 No more than 500 machines could be had. There were 6 stores of 6 cores, 20 gateways of 3 and a chair. The two services that read everything had 4 cores, and the other 471 members had 2, for a service and a console, or for about nine consoles.
 The code was `c48594fcf`, with TLS and one group. It cost 504 core-hours, of which 265 were lost to two interruptions on our side. So only one minute was measured, and the faults came closer together than in the rehearsal.
@@ -129,9 +129,40 @@ The load went on for six more minutes without a fault. In most half minutes the 
 We do not know why those calls went on failing, since we did not keep the members' logs. The rate is that of five or six services. The cut made 315 views stale, about 70 of which stayed so after it had healed, and 64 until the load ended 37 s later. By then sessions on at least seven gateways were 42 to 48 s behind, so the cut is the cause, and the restart is not. Their tunnels may have been slow to return, or it is a fault of ours. Every copy did become current after the load.
 The times are those at which the faults were ordered, and the cut and its healing each took 5 s to reach all machines. Unlike the rehearsal's, this cut spared the stores.
 
-# On a thousand machines
+# The crowd of 0.6.0
 
 ## The question
 
 On 500 machines, a fifth of the processes that had been cut off stayed stale, and the members' logs were not kept. Does 0.6.0 keep every promise through five calm minutes and four faults, with each of the 3,150 processes in a JVM of its own? Is every view fresh within 5 s of a healing, and what is each class's p99 beside the floor?
 One machine cannot hold 3,150 JVMs. We rehearsed on one, with 64 processes, TLS, and a network namespace for each of 14 machines. That had no violation, and all 314 unknown outcomes were resolved.
+
+## No promise was broken, and no hot class kept up
+
+We asked for 1,000 machines, and again could have only 500, of the same sizes as before. The code was `1d6328673`, with TLS and default settings. The visit took 25 minutes and cost 428 core-hours. [The report](../../../docs/performance/runs/crowd.json) has the figures, less each machine's own and two of the timelines.
+
+**There was no violation.** All 473 members finished, all 25,461 unknown outcomes were resolved, and 18,518 final copies were equal.
+
+| Five calm minutes | A second | p50 and p99 until visible, ms | Unfinished |
+|---|---|---|---|
+| `status` | 29,956 | 57 and 4,850 | 53,903 |
+| `localMove` | 14,983 | 59 and 3,981 | 24,442 |
+| `crossMove` | 11,987 | 59 and 3,523 | 18,843 |
+| `fiveShares` | 1,003 | 59 and 2,130 | 4 |
+| `hotEntry` | 1,488 | 6,816 and infinite | 62,394 |
+| `hotMove` | 173 | 6,980 and infinite | 7,958 |
+| The header | 38 | both infinite | 18,585 |
+
+The floor was 5.7 ms idle, with a queued p99 of 40, so the run counts, as a miss. Under load the floor was 15.4 ms, and a handoff took 26.2. **That is worse than the one minute of 0.4.0,** whose handoff took 14.5 ms on a floor of 13.8, and whose entries kept up.
+
+**The cluster has two states.** While the entries did not queue, as in seconds 100 to 150, half of all calls were confirmed in 16 to 21 ms, and 99% in 66 to 146. Once they queued, they did so for minutes. An entry's turn then took 40 ms, and its commit 13 more. Each entry conflicts with 22 calls a second, so that is all the time there is.
+Every call on an entry then needs a turn, and makes three attempts. The turns come by the 400 shortcuts, so the leader's lane and its tunnel took 0.7 cores each, which keeps the turns slow. The 40 hot services had two thirds of the failures, most of them ordinary calls, which waited behind their own processes' hot calls.
+
+| Second | Event | What followed |
+|---|---|---|
+| 311 | The leader loses power, amid 1,000 commits a second over five shares, and is started again | A successor led after 0.6 s. Seconds 311 to 315 had 16, 38, 80, 93 and 81 thousand commits, and no more calls failed than before. When the old leader came back, up to 125 views were stale for some seconds |
+| 382 to 405 | Two gateways and 47 members are cut off | 308 views were stale, and the calls of those processes failed |
+| 399 to 409 | The cut heals, machine by machine | **All 308 processes were connected by second 406, and every view was current at 413.** But up to 64 views were stale again for 4 s from 424, and for 7 s from 435, as processes moved back to the two gateways |
+| 464 to 480 | 17 machines of consoles pause | The ordinary rate fell to 41,000 for some seconds. Every view was current 3 s after the waking |
+| 506 | All stores lose power, and are started 4 s later | There was a leader 9 s after the start, a commit after 12, and the full rate after 14. A million calls failed, all before that. With 0.4.0 the full rate took 22 s, and calls went on failing |
+
+So the processes that stayed stale with 0.4.0 now come back at once. By the report's stricter count, which wants no stale view at all until the next event, the healing took 46 s. The hot classes' queues kept the report from calling service normal after most events, so its times for that say little.

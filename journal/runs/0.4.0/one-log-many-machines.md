@@ -110,7 +110,7 @@ The gateways keep their proportion of 20 to a port. The drivers get four cores i
 ## They collapse
 
 **Four ports made 136,500 commits a second, and every class's p99 was infinite.** There was no violation: 94,064 unknown outcomes were all resolved, and 75,456 final copies were equal.
-It is one measured minute of `96ddfe8e` with TLS, after a minute of warm-up, on 12 stores of 6 cores, 80 gateways of 3 and 80 drivers of 4. It cost 145 core-hours. [The report](../../../docs/performance/runs/four-ports.json) has all figures.
+It is one measured minute of `96ddfe8e` with TLS, after a minute of warm-up, on 12 stores of 6 cores, 80 gateways of 3 and 80 drivers of 4. It cost 145 core-hours. [The report](reports/four-ports.json) has all figures.
 
 | | One port, `904c264c` | Four ports |
 |---|---|---|
@@ -167,7 +167,7 @@ What is the release's number at full load, with no profiler, and how does its ha
 
 ## The target is still missed
 
-There was money for one run of five minutes, where the rules ask for three. It is of `e5824b91c` with TLS, after 60 s of warm-up, with drivers of four cores. [The report](../../../docs/performance/runs/release.json) has 60,011 commits a second, 29 unfinished calls on the header, and no violation.
+There was money for one run of five minutes, where the rules ask for three. It is of `e5824b91c` with TLS, after 60 s of warm-up, with drivers of four cores. [The report](reports/release.json) has 60,011 commits a second, 29 unfinished calls on the header, and no violation.
 
 | | Hawser | The prototype, before and after |
 |---|---|---|

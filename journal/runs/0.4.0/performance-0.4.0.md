@@ -22,7 +22,7 @@ Each is one run with TLS, and had no violation.
 
 ## One machine
 
-These runs alternated on 32 cores, with default settings and no TLS. Version 0.4.0 is `f19079f5`, 0.3.0 is `444260d4`, and 0.1.0 is `80a1860`. [The report](../../../docs/performance/runs/one-machine.json) has the rest.
+These runs alternated on 32 cores, with default settings and no TLS. Version 0.4.0 is `f19079f5`, 0.3.0 is `444260d4`, and 0.1.0 is `80a1860`. [The report](reports/one-machine.json) has the rest.
 
 | `hawser bench`, with its seconds of warm-up and duration | Figure | 0.1.0 | 0.3.0 | 0.4.0 |
 |---|---|---|---|---|
