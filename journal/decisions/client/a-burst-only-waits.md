@@ -60,3 +60,23 @@ One profile of the driver at `--rate 24`, with 65,000 calls queued:
 | Sweeps | 2% | A sweep of the queue reads one object for a call, where it read six |
 
 The machine was too busy to time these one by one. **The goal of 95% of the capacity is not shown.** Three runs of `--fault overload` kept 68 to 69%, and one before these changes 79%, but other work took a changing part of their cores.
+
+## Where an overload's time goes now
+
+Three runs of `peak --scale 0.02 --writers 8 --fault overload`, at `--rate` 3 or 4 on five cores of a very busy machine, kept 68%, 76% and 77%, and were normal after 35, 14 and 10 s. The second was profiled. These are cores, over ten seconds each.
+
+| | At the usual 4,800 a second, afterwards | Overloaded, at about 5,500 |
+|---|---|---|
+| The driver's loops and folder | 0.80 | 0.73 |
+| Its bodies and callbacks | 0.18 | 0.33 |
+| Its collector | 0.06 | **0.55** |
+| Its compiler | 0.02 | **0.58** |
+| The servers' compilers | 0.30 | **0.68** |
+| The servers' other threads | 1.30 | 1.63 |
+
+So next to nothing is spent on calls that fail: an ordinary commit took 1.06 to 1.17 attempts, and 303 calls ran out of time, for 142,616 that were refused. The compilers had been nearly as busy before the overload, so they lower the capacity too.
+
+What the overload adds is the collector. The driver's has no generations, and in the third run its marking grew from 70 to 900 ms as the queues filled, until one cycle followed the next. A queued call is about thirty objects, on several linked lists.
+Making six of those only when the call is let in would win back perhaps a tenth of a core, which this machine could not have shown, so it was not built. A shorter queue would win back all of it, and would refuse [callers that try again](refusing-by-the-queue.md#what-it-costs).
+
+Refusals also went on for about ten seconds after the overload, while the queues drained. **Both goals are still missed.**
