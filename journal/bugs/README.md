@@ -454,7 +454,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
 | [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
 | [On busy gateways half the views fall a minute behind](busy-gateways-leave-views-behind.md) | L6 K30 | hang | fixed |
-| [Some calls go on failing after an outage at full load](calls-fail-on-after-an-outage.md) | K11 | hang | not reproduced |
+| [Some calls go on failing after an outage at full load](calls-fail-on-after-an-outage.md) | K11 | hang | fixed |
 | [Calls that wait for the executor have no deadline, and an overload then commits nothing](calls-wait-for-the-executor-without-a-deadline.md) | L2 | hang | fixed |
 | [`connect` waits for ever on its token function](connect-waits-for-ever-for-a-token.md) | T14 | hang | fixed |
 | [`drain` and `remove` fill a heap](drain-fills-a-heap.md) | H4 | hang | fixed |
@@ -518,6 +518,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
+| [A process's calls on a hot share got its ordinary calls refused](a-hot-share-holds-up-ordinary-calls.md) | none | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |

@@ -1,4 +1,5 @@
 import { expect, test } from 'vitest';
+import { Admission } from '../src/transaction/admission.js';
 import { Limiter } from '../src/transaction/limiter.js';
 import { RecentRate } from '../src/transaction/recent-rate.js';
 
@@ -33,4 +34,20 @@ test('a process with a backlog allows less delay while many of its attempts lose
   }
 
   expect(limiter.hasRoom(load)).toBe(false);
+});
+
+test("calls that await turns take room, unless they only wait for one share's hot keys", () => {
+  const admission = new Admission(
+    () => false,
+    () => false,
+  );
+  const enter = (count: number) => Array.from({ length: count }, () => admission.enter(() => {}));
+  const passes = enter(40);
+  admission.holdBack();
+  for (const pass of passes.slice(10)) pass.become('awaitingTurns');
+  expect(admission.defersBodies).toBe(true);
+
+  admission.onMostAwaitingTurns(30);
+
+  expect(admission.defersBodies).toBe(false);
 });

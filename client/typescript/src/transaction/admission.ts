@@ -31,6 +31,8 @@ export class Admission {
   readonly #load: Load = { inFlight: 0, awaitingTurns: 0 };
   /** Oldest first, each with what tells it that it has been let in. */
   readonly #queue = new Map<Pass, () => void>();
+  /** How many calls only wait for one share's hot keys. Holding back the others would not bring their turns nearer. */
+  #awaitingHotKeys = 0;
   #isLettingIn = false;
   /** About the longest that a recent run has taken. */
   runMs = 0;
@@ -63,6 +65,11 @@ export class Admission {
     this.#commits.advance();
     this.#forecast.advance(this.#queue.size === 0);
     this.#letIn();
+  }
+
+  /** Hears how many calls await turns in the share in which most do. */
+  onMostAwaitingTurns(calls: number): void {
+    this.#awaitingHotKeys = Math.min(calls, TUNING.hotKeys);
   }
 
   /** Tells whether a new call with such a deadline is refused. */
@@ -128,8 +135,11 @@ export class Admission {
 
   /** The limit hears of a sudden overload only when attempts come back, by when a crowd can have sent seconds' worth. */
   get #hasRoom(): boolean {
+    const { inFlight } = this.#load;
+    const awaitingTurns = Math.max(0, this.#load.awaitingTurns - this.#awaitingHotKeys);
     return (
-      this.#limiter.hasRoom(this.#load) && !(this.#load.inFlight >= TUNING.leastInFlight && this.gatewayIsBehind())
+      this.#limiter.hasRoom({ inFlight, awaitingTurns }) &&
+      !(inFlight >= TUNING.leastInFlight && this.gatewayIsBehind())
     );
   }
 

@@ -230,6 +230,7 @@ export class Calls implements CallContext {
   }
 
   onTick(): void {
+    this.admission.onMostAwaitingTurns(this.lines.mostAwaitingTurns);
     this.#review();
     this.#sweeps++;
     for (const call of [...this.#byId.values()]) call.refuseIfHopeless(this.#sweeps);

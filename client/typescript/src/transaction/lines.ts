@@ -86,6 +86,11 @@ export class Lines {
     };
   }
 
+  /** How many calls await turns in the share in which most do. */
+  get mostAwaitingTurns(): number {
+    return [...this.#awaitingTurns.values()].reduce((most, { size }) => Math.max(most, size), 0);
+  }
+
   awaitingTurnsIn(share: number): number {
     return this.#awaitingTurns.get(share)?.size ?? 0;
   }

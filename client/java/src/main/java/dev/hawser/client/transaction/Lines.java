@@ -53,8 +53,12 @@ final class Lines {
         this.tuning = tuning;
     }
 
-    /** Lets the oldest in each share's line run again. The keys that it missed may be held for long, while others are free. */
+    /** Lets the oldest in each share's line run again. The keys that it missed may be held for long, while others are free. It also tells the admission of a hot share. */
     void onSweep() {
+        admission.onMostAwaitingTurns(awaitingTurns.values().stream()
+                .mapToInt(line -> line.waiting.size())
+                .max()
+                .orElse(0));
         if (!byShare.isEmpty()) {
             List.copyOf(byShare.values()).forEach(line -> letRun(line, 1));
         }

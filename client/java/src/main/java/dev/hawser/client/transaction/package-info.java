@@ -12,7 +12,8 @@
  * <ol>
  *   <li><b>A limit on delay.</b> A process limits its attempts in flight by how long they take to come back in its view. If
  *       most take more than twice the idle time plus 120 ms, or many calls await turns, the limit falls to a little
- *       less than carries the process's best recent rate. Otherwise it creeps up. A process with a backlog allows as
+ *       less than carries the process's best recent rate. Otherwise it creeps up. Calls that await turns count against
+ *       it, but for up to 100 in one share, since a hot object must hold up only its own callers. A process with a backlog allows as
  *       little as 15 ms while many of its attempts lose. Reruns go ahead of new calls. While a
  *       probe is a quarter of a second overdue, new calls wait too, but for four at a time, since the gateway has not even read
  *       what was sent. A slow denial counts as a slow attempt, and one that has overtaken a backlog does not count.

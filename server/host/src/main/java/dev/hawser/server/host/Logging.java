@@ -20,6 +20,8 @@ public final class Logging {
         System.setProperty(PREFIX + "log.dev.hawser.client.connection.Connection", debugging ? level : "error");
         // Netty warns on a machine that has only a loopback, though it does as well with a random id.
         setDefault("log.io.netty.util.internal.MacAddressUtil", "error");
+        // It also warns whenever it closes a TLS link to a process that has vanished, which is routine.
+        setDefault("log.io.netty.handler.ssl.SslHandler", "error");
         setDefault("showDateTime", "true");
         setDefault("dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
         setDefault("showShortLogName", "true");
