@@ -75,25 +75,37 @@ Up to twelve stores, which is four ports, all are keepers and the rules are thos
 
 ## Measurements
 
-[SimPorts](leaders-rounds/SimPorts.java) has 20 gateways, three stores and 15,000 commits a second for each port. Its writers were made to count as occasional. Each figure is one run, which repeats exactly.
+These are of 5bec33dc8. [SimPorts](leaders-rounds/SimPorts.java) has 20 gateways, three stores and 15,000 commits a second for each port, and repeats exactly. [ports.py](leaders-rounds/ports.py) runs real servers. For both, `Crowding` was patched to count every writer as occasional.
+Each real figure is one run on a machine with a load of 140 to 280. That makes batches larger, which flatters the ratios, and makes latency meaningless.
 
-| Ports | 1 | 2 | 10 |
-|---|---|---|---|
-| Parcels a second for each port, before | 23,200 | 130,900 | 155,600 |
-| Now | 21,300 | 26,800 | 41,300 |
-| Of those, rounds | 0 | 4,450 | 4,930 |
-| Of those, heartbeats, witnesses and announcements | 1,740 | 3,080 | 16,700 |
-| p50 / p99 in ms, before | 7.3 / 10.0 | 8.8 / 11.7 | 22.3 / 28.9 |
-| Now | 6.4 / 9.0 | 9.0 / 11.7 | 9.0 / 11.7 |
+| | Before | Five keepers | Now | Goal |
+|---|---|---|---|---|
+| A busy group beside an empty one, real: cost; leader's thread | 2.2; 3.1 | | 1.08; **1.23**, at 8,000 commits a second and 8 gateways | 1.2 each |
+| Simulated parcels for each port, ten ports over one | 6.7 | 1.93 | **2.24** | 1.25 |
+| Simulated p99, ten ports over two | 2.5 | 1.0 | 1.0 | 1.05 |
+| Simulated handoff, four ports with a slow leader over one | 1.24 | 1.69 | **1.64** | 1.1 |
+| Idle socket writes for each of 92 servers | 1,930 | | **Not measured.** 479 with the same 12 stores and 16 gateways | 500 |
+| The other ports' simulated p99 in ms: calm; one leader slow; its group lost | | | 11.8; 11.7; 11.8 | No change |
 
-Ten ports over one is 1.93 for a goal of 1.25. Without the liveness it is 1.25, so all of the miss is that [every store still speaks to every server](who-watches-whom.md#what-stands-in-the-way).
+| Simulated ports | 1 | 2 | 4 | 10 |
+|---|---|---|---|---|
+| Parcels a second for each port, before | 23,200 | 130,900 | 132,000 | 155,600 |
+| With five keepers | 21,300 | 26,800 | | 41,300 |
+| Now | 21,300 | 27,300 | 36,500 | 47,700 |
+| Of those, rounds | 0 | 4,900 | 10,900 | 11,400 |
+| Of those, heartbeats, witnesses and announcements | 1,740 | 3,080 | 6,030 | 16,700 |
+| p50 / p99 in ms, before | 7.3 / 10.0 | 8.8 / 11.7 | 10.3 / 14.0 | 22.3 / 28.9 |
+| Now | 6.4 / 9.0 | 9.0 / 11.7 | 9.0 / 11.7 | 9.0 / 11.7 |
 
-At four ports, a leader that stood still for 30 ms in every 100 took its own port's p99 to 41 ms, and left the others at 11.5 to 11.7. Such a keeper took the port that it fed to 15, and left the others alone.
-The handoff of 40 writers from all ports, who also watch their own, was 2.07 ms at one port, 2.67 at four, and 3.50 beside the slow leader. That is 1.69 for a goal of 1.1, as such a holder still waits for its other groups.
+**The leader's thread** took 16.4 µs a commit alone and 20.2 beside the empty group, and all servers 166 and 180. A round costs the leader a packet for each keeper, and votes that have waited for one no longer share the packet of their batch. In the simulation the empty group adds 11% to all parcels, and 84% to those that the leader's server sends. Asking only the quickest majority first has not been tried.
 
-**The real cost of a busy group beside an empty one was not measured.** [beside.sh](leaders-rounds/beside.sh) is for that, but the machine was so overloaded that one group and two both fell to about 20 commits a second.
-In the simulation the empty group adds 11% to all parcels, and 84% to those that the busy leader's server sends, which were 3,700 a second. A round costs it a packet for each keeper, and votes that have waited for one no longer share the packet of their batch. So its thread probably misses the goal of 1.2. Asking only the quickest majority first has not been tried.
-Idle socket writes were not counted again. They lose only the lanes' idle rounds.
+**The parcels** grow by 26,400 from one port to ten. Of those, 15,000 are that [every store still speaks to every server](who-watches-whom.md#what-stands-in-the-way), and 11,400 are rounds. Twelve keepers in place of five cost 6,500, and no latency.
+
+**The handoff** of 40 writers from all ports, who also watch their own, was 2.07 ms at one port, 2.89 at four, and 3.40 beside the slow leader. Such a holder still waits for its other groups, as promise 30 demands.
+
+**Idle writes.** A cluster of 92 did not get ready, again. With 12 stores, 8 groups and 16 gateways, the connections between stores and gateways carried 8,950 packets a second, which is 560 for each gateway, and those among stores 6,140. With 80 gateways that would be about 550 for each server. The cause is the same as for the parcels.
+
+**A slow or lost group.** A simulated leader that stood still for 30 ms in every 100 took its own port's p99 to 41 ms, and such a follower to 16. On real servers, three ports made 200 commits a second each. When one port's stores stuttered so, no call failed. When they were killed, none of the other ports' 3,961 calls did.
 
 Four ports ran through `machine.sh` in network namespaces with `--fault lose-group`, and without a violation. That machine was too slow to judge the latency. In `KeepersTest`, the loss of any group's stores keeps no commit of another waiting for 15 ms.
 
@@ -109,14 +121,15 @@ This is arithmetic from the simulation, at 10 to 25 µs for a packet on small ma
 
 **Ten ports** have 230 servers, of the 256 that are allowed.
 
-- A keeper takes and answers 4,900 questions a second, on its control loop, beside 2,000 heartbeats. That is 15 to 35% of a thread. Since `RoundPace` begins to stretch rounds at 15,000 questions, about 30 ports fit before latency grows.
-- Liveness is two fifths of all parcels, and grows with stores times servers. It costs each store about 3,000 sends a second, and a leader's thread 2,300 announcements.
+- A leader sends 5,700 questions a second to twelve keepers, and takes as many answers. That is 11 to 29% of its thread, beside the 42% that one port took of it on real machines. **This is the first limit, and it applies from four ports on.** Five keepers would take 5 to 12%.
+- A keeper takes and answers 4,800 questions a second, on its control loop, beside 2,000 heartbeats. That is 15 to 35% of a thread. Since `RoundPace` begins to stretch rounds at 15,000 questions, about 30 ports fit before latency grows.
+- Liveness is a third of all parcels, and grows with stores times servers. It costs each store about 3,000 sends a second, and a leader's thread 2,300 announcements.
 - A share that all ports watch makes two followers feed 100 gateways each, which is up to 50,000 packets a second.
 - A resolve logs a fence in every group, so a failover's unknown outcomes load all ports. One lost group stops resolves and changes of the keepers, and one full heap forbids growth everywhere.
 
 **A hundred ports** do not fit. They have 2,300 servers.
 
-- Liveness would be 170,000 parcels a port, which is seven times the work. Gateways must hear only the stores that they use, and a store needs a few witnesses and not all.
+- Liveness would be 170,000 parcels a port, which is over five times the work. Gateways must hear only the stores that they use, and a store needs a few witnesses and not all.
 - Keepers would stretch rounds to about 7 ms, which adds about twice that to a commit. A thread of their own, or one round for all leaders of a zone, would lift that.
 - With a hundred groups, some group is without a leader often enough to matter. So resolves must name their groups, and the keepers must change without hearing from all.
 - Every server keeps the whole directory, and polls every group now and then.

@@ -202,3 +202,16 @@ At first 2, 7, 12, 16 and 25 survived 1,500 seeds each.
 JaCoCo over 1,000 seeds, before blobs and waiting takes were added: lines missed were 12 of 1,421 in the store, 6 of 557 in the hub, 15 of 459 in frames, 54 of 1,063 in the replica and
 105 of 832 in the client's transactions. The misses were mostly size limits, access control, the blocking API, `awaitChange`, frames in several parts, paced checkpoints, a checkpoint found corrupt while
 being served, and `force-rejoin`. We added workload or faults for `awaitChange`, large values, pacing and corruption under a running server, and did not measure again.
+
+## The search before 0.6.0
+
+30,000 new seeds were planned. The machine was so busy that a seed took several seconds of processor time, and the search got less than a core. These ran first, and none failed. The counts are those of each last report.
+
+| Commit | Plain | Harsh |
+|---|---|---|
+| a3e8d30a7 | | 2 from 1,200,000,000 |
+| That, with whole groups as keepers | 40 from 11,900,000 | |
+| 5bec33dc8 | 213 from 12,100,000 | 244 from 1,200,100,000 |
+| 222217444 | 121 from 12,200,000 | 116 from 1,200,200,000 |
+
+The plain search on 5bec33dc8 ended by running out of 3 GB, and the harsh one then held 136 clusters. A thread keeps its last call to each connection until that ends, and a killed process's never does. Each seed now has a thread of its own, and after 120 seeds two threads held two clusters.
