@@ -41,5 +41,5 @@ The slow writers committed in every run. Their calls took 1.1 to 2.5 times as lo
 
 The gateway's `Pacer` and `Flights`, the leader's `TurnClaims` and the rule for refusing ran under these loads, and had no trial of their own. Two things are as designed, and may matter later:
 
-- A shortcut's frame now has its own copy of its entries, which no budget counts. It is bounded by the 24 MB that a hub keeps of a group, for each shortcut that is that far behind.
+- A shortcut's frame now has its own copy of its entries, which no budget counts. It is bounded by the 24 MB that a hub keeps of a group, for each shortcut that is that far behind. It has since been counted among the old copies, and a shortcut that finds no room there hands its turn to the main session.
 - A process behind a balancer is sent no `Fallbacks`, so it never hears that it is dear to move, and leaves a silent gateway after 0.4 s.

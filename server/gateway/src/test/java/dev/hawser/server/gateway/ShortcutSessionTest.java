@@ -18,7 +18,9 @@ import org.junit.jupiter.api.Test;
 class ShortcutSessionTest {
     private static final Key HOT = Key.of("k");
 
-    private final Scene scene = new Scene();
+    private static final int ROOM_FOR_COPIES = 1_000_000;
+
+    private final Scene scene = new Scene(GatewaySettings.DEFAULT.withOldCopies(ROOM_FOR_COPIES));
     private final ShareEntry yard = scene.yard;
     private final ScriptedProcess main = scene.process(yard);
     private final ScriptedProcess shortcut = main.fork(ToGateway.Hello.Role.SHORTCUT);
@@ -171,6 +173,35 @@ class ShortcutSessionTest {
         assertThat(lone.takeOne(ToProcess.Pulse.class).unavailable()).containsExactly(yard.id());
         scene.runMillis(200);
         assertThat(lone.take(ToProcess.FrameEnd.class)).isEmpty();
+    }
+
+    /** Each such frame has a copy of its own, so many stalled shortcuts could fill the heap. */
+    @Test
+    void theEntriesCopiedForAStalledShortcutTakeRoomUntilItIsDropped() {
+        ScriptedProcess stalled = shortcutWithoutAMainSession();
+        ScriptedProcess second = stalled.fork(ToGateway.Hello.Role.SHORTCUT);
+        scene.runMillis(100);
+        long view = scene.first.commit(yard, Scene.add("k", 1));
+        stalled.say(new ToGateway.Have(view));
+        second.say(new ToGateway.Have(view));
+        long latest = 0;
+        for (int i = 0; i < 30; i++) {
+            latest = scene.first.commit(yard, Scene.filler("k" + i, ROOM_FOR_COPIES / 20));
+        }
+        stalled.drain(1);
+        scene.first.tell(new ToLane.TurnReady(ask(stalled), 1, 1, latest));
+        assertThat(stalled.entryTimes).doesNotContain(latest);
+        assertThat(stalled.take(ToProcess.FramePart.class).size() + stalled.take(ToProcess.Fragment.class).size()).isPositive();
+        second.take(ToProcess.Pulse.class);
+
+        scene.first.tell(new ToLane.TurnReady(ask(second), 1, 1, latest));
+
+        assertThat(second.takeOne(ToProcess.Pulse.class).unavailable()).containsExactly(yard.id());
+        scene.runMillis(2_000);
+        assertThat(stalled.isClosed()).isTrue();
+        scene.first.tell(new ToLane.TurnReady(ask(second), 1, 1, latest));
+        scene.runMillis(2_000);
+        assertThat(second.entryTimes).hasSize(30);
     }
 
     @Test

@@ -55,6 +55,9 @@ final class Frame {
     /** What the last section takes in the heap, or 0 if all sessions share its bytes. */
     private long sectionBytes;
 
+    /** The entries that were copied for it alone, as a shortcut's are. They count until it has ended. */
+    private long copiedBytes;
+
     private long tailBytes;
     private boolean begun;
     private boolean bulky;
@@ -113,6 +116,7 @@ final class Frame {
     private void addTail(int share, Entries entries, ShareWindow window, Counts counts) {
         if (!entries.isEmpty()) {
             add(new TailPiece(share, entries, counts), window);
+            copiedBytes += window.copiedBytes();
             tailBytes += entries.byteCount() + SECTION_OVERHEAD_BYTES;
         }
     }
@@ -152,13 +156,13 @@ final class Frame {
         return heldUp;
     }
 
-    /** Returns about how much of the heap it takes for itself: the first piece's fold, and a section that was made for it alone. */
+    /** Returns about how much of the heap it takes for itself: its copies of entries, the first piece's fold, and a section that was made for it alone. */
     long foldBytes() {
         return pieceBytes() + (unsent == null ? 0 : sectionBytes);
     }
 
     private long pieceBytes() {
-        return pieces.isEmpty() ? 0 : pieces.element().ownBytes();
+        return (isEmpty() ? 0 : copiedBytes) + (pieces.isEmpty() ? 0 : pieces.element().ownBytes());
     }
 
     /** Says what it keeps alive, and how much longer it is expected to, given how long it has been under way. */

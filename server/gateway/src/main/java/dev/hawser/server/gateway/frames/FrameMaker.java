@@ -125,10 +125,10 @@ final class FrameMaker {
      * Returns the next frame of a shortcut, or null. It stops at the time that is waited for, since the process can use it only once it has
      * all its other shares that far.
      *
-     * @param onGap runs if a frame is due, but would need more than entries
+     * @param onGap runs if a frame is due, but would need more than entries, or a larger copy of them than there is room for
      */
     @Nullable
-    Frame nextOnDemand(long view, Runnable onGap) {
+    Frame nextOnDemand(long view, long mostOwnBytes, Runnable onGap) {
         if (!hurry.pursue()) {
             return null;
         }
@@ -140,11 +140,16 @@ final class FrameMaker {
         if (capture.highest() < capture.lowest()) {
             return null;
         }
-        return Frame.of(
+        Frame frame = Frame.of(
                 capture,
                 Math.max(capture.lowest(), Math.min(hurry.highest(), capture.highest())),
                 share -> null,
                 counts);
+        if (frame.foldBytes() > mostOwnBytes) {
+            onGap.run();
+            return null;
+        }
+        return frame;
     }
 
     /** Any time would be true, but one that no group has logged could hold up the next open. */

@@ -378,7 +378,7 @@ public final class FrameStream {
             }
             Frame next = watches
                     ? maker.next(view, onBeat, this::usableResumePoint)
-                    : maker.nextOnDemand(view, this::tellOfGap);
+                    : maker.nextOnDemand(view, writer.mostOwnBytes(), this::tellOfGap);
             if (next == null) {
                 return;
             }

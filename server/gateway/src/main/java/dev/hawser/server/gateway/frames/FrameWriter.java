@@ -52,6 +52,11 @@ final class FrameWriter {
         return !stepPosted && !outlet.isCongested();
     }
 
+    /** Returns how much of the heap a frame may take for itself now. */
+    long mostOwnBytes() {
+        return pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes);
+    }
+
     void begin(Frame frame) {
         underWay = frame;
         beganMicros = loop.nowMicros();
@@ -106,8 +111,7 @@ final class FrameWriter {
         int partsLeft = outlet.partsPerPass();
         do {
             outlet.beginPart();
-            boolean isWritten =
-                    frame.writePart(outlet, filterOf, pacer.oldCopies().mostFoldBytes(unclaimedFoldBytes));
+            boolean isWritten = frame.writePart(outlet, filterOf, mostOwnBytes());
             countFold();
             if (isWritten) {
                 underWay = null;

@@ -27,6 +27,11 @@ public record ShareWindow(
         return chain != null;
     }
 
+    /** Returns how large a copy {@link #withTailAfter} has made for this window. Other tails are shared by all sessions. */
+    public long copiedBytes() {
+        return chain == null ? 0 : tail.byteCount();
+    }
+
     /** Returns those entries after the time that are still kept. */
     public Entries keptAfter(long time) {
         Entries linked = chain == null ? null : chain.after(Math.max(time, chain.droppedThrough()));
