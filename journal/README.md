@@ -140,6 +140,7 @@ Deciding, commits across groups, turns and the history.
 | [three-hops](decisions/store/three-hops.md) | How can a hot key change hands in three hops, and no body see what is not durable? | current |
 | [late-holders](decisions/store/late-holders.md) | When is a holder raced, and how does a new leader set its leases? | current |
 | [a-stall-buys-no-lease](decisions/store/a-stall-buys-no-lease.md) | Where does a handoff go on real machines, and why did one driver's stall cost a third of them? | current |
+| [hopeful-turns](decisions/client/hopeful-turns.md) | Whose is the handoff's tail, why do races remove little of it, and what does a backlog cost? | current |
 | [a-turn-and-other-groups](decisions/store/a-turn-and-other-groups.md) | Can a holder run without the groups that its body does not read? | current |
 | [adopting-ids](decisions/store/adopting-ids.md) | What if two processes run different work under one id? | current |
 | [range-reads](decisions/store/range-reads.md) | How is a range validated without looking at what is in it? | current |

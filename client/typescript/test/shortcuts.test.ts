@@ -673,3 +673,18 @@ test('a process that is opening a share keeps its session until the next has beg
   expect(wasLinked).toEqual([true, true]);
   expect((await opening).name).toBe('gate');
 });
+
+test('a quick call lets itself be raced twice on a hot key before it asks for more', async () => {
+  const { leader, rewriteSlot } = await hotYard();
+  await rewriteSlot();
+
+  const leasesMicros: number[] = [];
+  while (leasesMicros.length < 4) {
+    const ask = leader.take('askTurn');
+    leasesMicros.push(ask.leaseMicros);
+    await leader.say(hint(), wire.granted(ask));
+    await leader.say(wire.lostOn(leader.take('submit'), YARD, putSlot('slot', '').key));
+  }
+
+  expect(leasesMicros).toEqual([10_000, 10_000, 20_000, 40_000]);
+});

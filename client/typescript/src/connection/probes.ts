@@ -1,6 +1,7 @@
 import { Moment } from './moment.js';
 
 const REMEMBERED = 256;
+const STEADY_FACTOR = 1.5;
 
 /** Remembers when recent probes were sent, which gives snapshots their age and turns their lease. */
 export class Probes {
@@ -19,6 +20,13 @@ export class Probes {
   /** The least of the last few round trips, which a stall does not change. */
   get leastRoundTripMs(): number {
     return this.#lastRoundTripsMs.length === 0 ? 0 : Math.min(...this.#lastRoundTripsMs);
+  }
+
+  /** The round trip without a slow spell. The last few show the distance if they agree, and else the session's quickest does. */
+  get bestRoundTripMs(): number {
+    const leastMs = this.leastRoundTripMs;
+    const agree = this.#lastRoundTripsMs.every((ms) => ms <= STEADY_FACTOR * leastMs);
+    return agree ? leastMs : Math.min(this.#quickestMs, leastMs);
   }
 
   /** The round trip of what is sent next, which just after a move may be longer than the last few. */

@@ -13,6 +13,8 @@ const FOR_EVER_MS = 365 * 24 * 3_600_000;
 const MAX_SHORTCUT_BYTES = 64 << 10;
 /** A call that would ask for a longer lease is too likely to lose again, and too dear to run again in vain. */
 const QUICK_LEASE_MS = 5 * TUNING.spareLeaseMs;
+/** For so many turns on a hot key, a quick call asks for no more than it needs at its best. */
+const HOPEFUL_TURNS = 2;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. It asks by a shortcut where there is one. */
 export class Turn {
@@ -194,7 +196,27 @@ export class Turn {
 
   #measure(runMs: number): void {
     this.#bodyMs = Math.max(this.longMs, 2 * runMs);
-    this.#wayMs = TUNING.spareLeaseMs + (this.includesGlimpses ? 3 : 2) * this.calls.connection.probes.roundTripMs;
+    this.#wayMs = this.#wayWith(this.calls.connection.probes.roundTripMs);
+  }
+
+  #wayWith(roundTripMs: number): number {
+    return TUNING.spareLeaseMs + (this.includesGlimpses ? 3 : 2) * roundTripMs;
+  }
+
+  /**
+   * A process in a slow spell is still quick now and then. So on a hot key it first lets itself be raced, which costs it a run, before it
+   * makes a whole queue wait.
+   */
+  #leaseMs(): number {
+    // Losing under a turn mostly means that the lease was too short. But a move of the share or a new leader does it too, so
+    // the time of a long body, which others would feel, grows only as it is measured. The gateway sets the limit.
+    if (this.longMs > 0) return this.#bodyMs + 2 ** this.#turnsUsed * this.#wayMs;
+    const atBestMs = this.#bodyMs + this.#wayWith(this.calls.connection.probes.bestRoundTripMs);
+    // Only a turn in one group gets the leader's slack, which saves it when all its rivals are slow too.
+    const mayBeRaced = this.#claims.every(({ share }) => share === this.#hotKey?.share);
+    if (mayBeRaced && this.#turnsUsed < HOPEFUL_TURNS && atBestMs <= QUICK_LEASE_MS) return atBestMs;
+    // The stall that has lost the turn may be in the measures too, and must not count twice.
+    return Math.max(this.#bodyMs + this.#wayMs, 2 * Math.min(this.#usedLeaseMs, this.#limitMs));
   }
 
   #send(): void {
@@ -206,14 +228,8 @@ export class Turn {
   }
 
   #nextRequest(): { id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number } {
-    // Losing under a turn mostly means that the lease was too short. But a move of the share or a new leader does it too, so
-    // the time of a long body, which others would feel, grows only as it is measured. The gateway sets the limit.
-    // The stall that has lost the turn may be in the measures too, and must not count twice.
-    const leaseMs = (this.#askedLeaseMs =
-      this.longMs > 0
-        ? this.#bodyMs + 2 ** this.#turnsUsed * this.#wayMs
-        : Math.max(this.#bodyMs + this.#wayMs, 2 * Math.min(this.#usedLeaseMs, this.#limitMs)));
-    const leaseMicros = Math.ceil(1000 * Math.min(leaseMs, FOR_EVER_MS));
+    this.#askedLeaseMs = this.#leaseMs();
+    const leaseMicros = Math.ceil(1000 * Math.min(this.#askedLeaseMs, FOR_EVER_MS));
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);
     this.#hintCountAtAsking = this.calls.shortcuts.hotKeys.hintCount;
     return { id: this.id, turn: ++this.#number, leaseMicros, patienceMicros: Math.floor(1000 * patienceMs) };

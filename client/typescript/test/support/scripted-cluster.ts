@@ -123,6 +123,8 @@ export const wire = {
     writeId(new Writer().byte(140), id).varint(number).varint(7).varint(1_000_000).varint(view),
   hotKey: (share: number, key: string, gateway: string) => new Writer().byte(16).varint(share).key(key).string(gateway),
   moved: (share: number, group: number) => new Writer().byte(34).varint(share).varint(group),
+  lostOn: ({ id, number }: Named, share: number, key: string) =>
+    writeId(new Writer().byte(9), id).varint(number).varint(7).byte(0).varint(share).key(key),
   deniedAsMoved: ({ id, number }: Named) =>
     writeId(new Writer().byte(9), id).varint(number).varint(7).byte(12).varint(0).key(''),
   bookmark: (era: bigint, index: number) => new Writer().byte(40).varint(1).varint(1).i64(era).varint(index).i64(-era),

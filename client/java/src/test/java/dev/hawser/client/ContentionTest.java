@@ -21,6 +21,8 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ContentionTest extends ClientStory {
     private static final Claim READS_SLOT = new Claim(YARD, Key.of("slot"), Claim.Mode.READ);
@@ -489,6 +491,25 @@ class ContentionTest extends ClientStory {
         gateway.send(grantOf(second));
         deny(submitted(), Denial.Reason.CONFLICT, 7);
         assertThat(asked().leaseMicros()).isEqualTo(2 * second.leaseMicros());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 20 20 40 80", "30, 70 140 280 560"})
+    void aQuickCallLetsItselfBeRacedTwiceOnAHotKeyBeforeItAsksForMore(long bodyMillis, String leasesMillis) {
+        var hint = new ToProcess.HotKey(YARD, Key.of("slot"), "");
+        gateway.send(hint);
+        client.runAsync(tx -> {
+            loop.freezeMillis(bodyMillis);
+            write(tx, "yard", "slot", read(tx, "yard", "slot") + "!");
+        });
+
+        for (String leaseMillis : leasesMillis.split(" ", -1)) {
+            ToGateway.AskTurn ask = asked();
+            assertThat(ask.leaseMicros() / 1_000).isEqualTo(Long.parseLong(leaseMillis));
+            gateway.send(hint);
+            gateway.send(grantOf(ask));
+            deny(submitted(), Denial.Reason.CONFLICT, 7);
+        }
     }
 
     private ToGateway.AskTurn asked() {

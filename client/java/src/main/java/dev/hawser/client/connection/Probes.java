@@ -1,11 +1,13 @@
 package dev.hawser.client.connection;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Remembers when recent probes were sent, which gives views their age and turns their lease. */
 public final class Probes {
     private static final int REMEMBERED = 256;
+    private static final double STEADY_FACTOR = 1.5;
 
     private final Moment[] sentAt = new Moment[REMEMBERED];
     private long latest;
@@ -71,6 +73,13 @@ public final class Probes {
     public @Nullable Moment sentAt(long number) {
         ByteReader.require(number <= latest, "a probe is named that was never sent");
         return number == 0 || number <= latest - REMEMBERED ? null : sentAt[(int) (number % REMEMBERED)];
+    }
+
+    /** Returns the round trip without a slow spell. The last few show the distance if they agree, and else the session's quickest does. */
+    public long bestRoundTripMicros() {
+        long least = roundTripMicros();
+        boolean agree = Arrays.stream(roundTripsMicros).allMatch(micros -> micros <= STEADY_FACTOR * least);
+        return agree ? least : Math.min(quickestMicros, least);
     }
 
     /**

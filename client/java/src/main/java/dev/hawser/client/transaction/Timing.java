@@ -151,6 +151,10 @@ final class Timing {
         return lastBodyMicros;
     }
 
+    long longestBodyMicros() {
+        return longestBodyMicros;
+    }
+
     /** Returns how long the next run may take, with the process's usual wait for a thread. */
     long nextRunMicros() {
         return longestBodyMicros + calls.threadWaits.expectedMicros();

@@ -191,7 +191,9 @@ class ShortcutSessionTest {
         stalled.drain(1);
         scene.first.tell(new ToLane.TurnReady(ask(stalled), 1, 1, latest));
         assertThat(stalled.entryTimes).doesNotContain(latest);
-        assertThat(stalled.take(ToProcess.FramePart.class).size() + stalled.take(ToProcess.Fragment.class).size()).isPositive();
+        assertThat(stalled.take(ToProcess.FramePart.class).size()
+                        + stalled.take(ToProcess.Fragment.class).size())
+                .isPositive();
         second.take(ToProcess.Pulse.class);
 
         scene.first.tell(new ToLane.TurnReady(ask(second), 1, 1, latest));

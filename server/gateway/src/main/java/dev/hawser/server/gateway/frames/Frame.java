@@ -162,7 +162,8 @@ final class Frame {
     }
 
     private long pieceBytes() {
-        return (isEmpty() ? 0 : copiedBytes) + (pieces.isEmpty() ? 0 : pieces.element().ownBytes());
+        return (isEmpty() ? 0 : copiedBytes)
+                + (pieces.isEmpty() ? 0 : pieces.element().ownBytes());
     }
 
     /** Says what it keeps alive, and how much longer it is expected to, given how long it has been under way. */
