@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -33,7 +34,7 @@ class DamagedLogsTest {
     @Test
     void valuesThatLookLikeTheLogCostNothingThoughSegmentsAreRecycled(@TempDir Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, plan)) {
-            try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            try (Hawser hawser = connect(cluster)) {
                 var uploads = hawser.create("uploads").map("files", byte[].class);
                 // Enough for several checkpoints, after each of which old segments are used again.
                 for (int i = 0; i < 300; i++) {
@@ -58,7 +59,7 @@ class DamagedLogsTest {
         try (var cluster = LocalCluster.start(folder, plan)) {
             byte[] mark = new byte[300];
             Arrays.fill(mark, (byte) 'x');
-            try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+            try (Hawser hawser = connect(cluster)) {
                 addToCounter(hawser);
                 var uploads = hawser.create("uploads").map("files", byte[].class);
                 hawser.run(tx -> uploads.put(tx, "mark", mark));
@@ -77,10 +78,22 @@ class DamagedLogsTest {
                 assertThat(cluster.servers()).allMatch(server -> server.isAlive() && !server.isReady());
                 Thread.sleep(100);
             }
-            Ran status = hawser("status", "-c", cluster.addresses());
+            Ran status;
+            do {
+                status = hawser("status", "-c", cluster.addresses());
+                assertThat(cluster.servers()).allMatch(ServerProcess::isAlive);
+            } while (status.output().contains("does not answer"));
             assertThat(status.exitStatus()).isEqualTo(3);
             assertThat(status.output()).contains("group 1 stays stopped", "damaged", "hawser recover");
         }
+    }
+
+    private static Hawser connect(LocalCluster cluster) {
+        Duration patience = Duration.ofMinutes(1);
+        return Hawser.builder(cluster.addresses())
+                .connectTimeout(patience)
+                .deadline(patience)
+                .connect();
     }
 
     /** Returns well-formed flushes, an odd distance apart so that they come to lie at every alignment. */
@@ -105,7 +118,7 @@ class DamagedLogsTest {
     }
 
     private static long readCounter(LocalCluster cluster) throws Exception {
-        try (Hawser hawser = Hawser.connect(cluster.addresses())) {
+        try (Hawser hawser = connect(cluster)) {
             return hawser.transact(hawser.open("yard").counter("moves")::get);
         }
     }

@@ -12,6 +12,8 @@ import dev.hawser.Resolution;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.ServerProcess;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.torture.rig.Patience;
 import dev.hawser.torture.rig.Puppet;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,12 +47,15 @@ final class HeldCommit {
     HeldCommit(Rig rig, Step step) {
         this.rig = rig;
         this.step = step;
+        endAnyRest();
         observer = rig.connect();
         tallies = new Tallies(observer.open(rig.shareNames()), UUID.randomUUID().toString());
         shown = tallies.watch(observer);
         sender = rig.own(new Puppet(Sender.class, rig.cluster().addresses(), tallies.name()));
         id = TransactionId.parse(sender.nextLine());
-        GroupStatus group = groupWithAServerToItself();
+        GroupStatus group = groupWithAServerToItself(rig.awaitSettled(
+                        status -> groupWithAServerToItself(status).isPresent()))
+                .orElseThrow();
         leader = group.leader();
         CompletableFuture<Sighting> part = rig.wiretap().expect(message -> message.isPartFor(group.group()));
         step.hold(rig.wiretap(), group.group(), this::cueSender);
@@ -102,14 +108,22 @@ final class HeldCommit {
                         .allMatch(number -> number == highest || (number == Tallies.IN_DOUBT && highest < newest));
     }
 
+    /** On a busy machine a store may be judged slow, and then two share all the leads for up to ten minutes. Stores that restart forget that. */
+    private void endAnyRest() {
+        if (groupWithAServerToItself(rig.awaitSettled()).isEmpty()) {
+            rig.cluster().servers().stream().filter(ServerProcess::isStore).forEach(ServerProcess::kill);
+            rig.cluster().startAll();
+            rig.awaitSettled();
+        }
+    }
+
     /** Leaders on one server talk without the network, where the wiretap could not come between them. */
-    private GroupStatus groupWithAServerToItself() {
-        List<GroupStatus> groups = rig.awaitSettled().groups().subList(1, Step.GROUPS + 1);
+    private static Optional<GroupStatus> groupWithAServerToItself(ClusterStatus status) {
+        List<GroupStatus> groups = status.groups().subList(1, Step.GROUPS + 1);
         List<Integer> leaders = groups.stream().map(GroupStatus::leader).toList();
         return groups.stream()
                 .filter(group -> Collections.frequency(leaders, group.leader()) == 1)
-                .findFirst()
-                .orElseThrow();
+                .findFirst();
     }
 
     /** The process that commits. It tells the id beforehand, and the outcome afterwards. */

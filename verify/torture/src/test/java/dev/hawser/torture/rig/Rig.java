@@ -139,7 +139,11 @@ public final class Rig implements BeforeAllCallback, BeforeEachCallback, AfterEa
 
     /** Waits until every replica has caught up, and every leader is where it will stay. */
     public ClusterStatus awaitSettled() {
-        return awaitStatus(status -> status.settled() && Operator.isWhole(status));
+        return awaitSettled(status -> true);
+    }
+
+    public ClusterStatus awaitSettled(Predicate<ClusterStatus> condition) {
+        return awaitStatus(status -> status.settled() && Operator.isWhole(status) && condition.test(status));
     }
 
     public ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
