@@ -53,3 +53,16 @@ The clients of `TestCluster` and the commands in tests now wait for a minute, wh
 ## A worker ran out of heap
 
 `LargeCommitTest` once failed with an `OutOfMemoryError`, as the last of some hundred jobs in its JVM. Another worker of that run held 44 simulated clusters, in 1.2 GB. A thread keeps its last call to each connection until that call ends, and many stories end with calls under way. A real program is not affected, since closing a connection ends its calls. Which jobs share a JVM depends on timing, so this could fail any run. Each job now has a thread of its own. After seven classes, a worker held four clusters before the change, and none after it.
+
+## Where the time goes now
+
+A run of 5fc3c7250 took 16:55 with 16 workers, while the host withheld a third. Its jobs add up to 15,952 s, which is 16:37 for each worker. So the workers are always busy, and neither a better order nor smaller jobs can gain much. Only less work would.
+
+| Tests | Seconds |
+|---|---|
+| The simulation, of which its seeds take 954 | 5,690 |
+| Saved folders, which start three to five servers twice for each set | 2,832 |
+| TypeScript and the pages | 2,309 |
+| All others | 5,121 |
+
+Every run now leaves its times in `target/test-logs/times.txt`. The recorded ones were not renewed, but for `PythonTest`, since all our runs were on a machine so full that a job took up to five times as long as usual.
