@@ -70,6 +70,8 @@ In the ninth visit the header fell to 20 commits a second whenever the entries q
 
 **What grows is the number of turns, much more than the cost of each.** That lane granted 1,180 a second on average, where a calm run has about 400. In [Entries.java](hopeful-turns/Entries.java), a wait nine times as long made a turn's tables and frames take about 50 µs in place of 33. A frame cannot grow further, as a waiting process tells its view at each tick. Calls that ran out of time took no turns: leaders pass them over.
 
+On 500 machines an edit took 3.0 runs a commit in such a backlog, and the header 5.8. We infer that few of those are lost turns. An edit's three are its first try, its second and its turn. The header's figure counts the runs of all calls, of which 62% failed. An entry's turn lasted 39.7 ms for the leader and 19.5 for the lane, so half of it passed on the servers.
+
 Racing the entries' turns, and letting first attempts pass tickets that only wait, each changed an edit's mean by under 3% in that simulation. It counts no work, and so has no collapse. **A backlog of entries can still fill the lane.** The cure would be a turn that costs fewer packets, or a second lane on the leader's server.
 
 ## Seed 1134
