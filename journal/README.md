@@ -298,6 +298,7 @@ The build, and the code as a whole.
 | [checking-the-promises-11](runs/0.6.0/checking-the-promises-11.md) | Does 0.6.0 keep them at 10,000 commits a second, and through its upgrade? |
 | [checking-the-promises-12](runs/0.6.0/checking-the-promises-12.md) | Does it keep them with a hot key, the new rule for overload and the followers' count? |
 | [checking-the-promises-13](runs/0.6.0/checking-the-promises-13.md) | Does it keep them with five time keepers, and with checkpoints that overwrite old files? |
+| [checking-the-promises-14](runs/0.6.0/checking-the-promises-14.md) | Does it keep the promises of tables, Python, quotas, archives and backups too, and through its upgrade? |
 | [cost-of-the-fixes](runs/0.6.0/cost-of-the-fixes.md) | What do the fixes and the generated codecs cost in speed? |
 | [trying-what-is-stored](runs/0.6.0/trying-what-is-stored.md) | Do the packed history, the files of the directory and colocations survive damage, upgrades and restores? |
 | [trying-calls-turns-and-gateways](runs/0.6.0/trying-calls-turns-and-gateways.md) | Do the lent loop, the new turns and the gateways keep their promises through faults and an upgrade? |
