@@ -63,4 +63,6 @@ Until a server first serves, and for at most 15 s, it now begins only five clien
 Twenty were too many, as cold code takes some 30 ms for one. The handshakes now come after the first commits, and are cold then, so the hot classes may gain less than the ordinary ones.
 
 **Not built.** Clients could stop dialling while their group has no leader, but that takes two clients and does nothing for old ones. The replay could begin before the election, as far as the log is known to be committed. That gains only on the stores that were ready early, and a forced recovery would have to undo it.
-The rest is 1.5 s for touching the heap, 2 s until the store listens, 2.5 for the checkpoint and 2 for the replay. So we expect a first commit after about 9 s there, and **not the 6 of the goal.**
+The rest is 1.5 s for touching the heap, 2 s until the store listens, 2.5 for the checkpoint and 2 for the replay. That leaves about 9 s at best, and **not the 6 of the goal.**
+
+In one run on 500 machines, after a loss of power, a gateway reached the three stores 0.6 to 1.5 s after they listened, and there was a leader 3.2 s after the last had, for 4.9 before. But that store listened only after 5.6 s, and the replay took about 3, so **the first commit still came after 12 s.** That run kept no threads' times.

@@ -64,6 +64,9 @@ public final class HistoryService {
     private static final int SCRUBBED_BYTES_PER_TICK = 32 << 10;
     private static final int TROUBLE_TICKS = 300;
 
+    /** A shortage of disk comes and goes with each checkpoint, so it is logged once an hour. The status always has it. */
+    private static final int WARNING_TICKS = 36_000;
+
     /** A store must have had the time to hear that it may give up its oldest history, before it has writes refused. */
     private static final int OVER_ROOM_TICKS = 10;
 
@@ -117,6 +120,7 @@ public final class HistoryService {
     private long scrubAtTick;
     private long scrubbed;
     private long troubleUntilTick;
+    private long nextWarningTick;
     private @Nullable String trouble;
     private boolean hasNewAnswers;
     private boolean closed;
@@ -555,7 +559,8 @@ public final class HistoryService {
             String shortage = retention.isLimitedByDisk()
                     ? HistoryReport.DISK_NEARLY_FULL
                     : ticks < troubleUntilTick ? trouble : null;
-            if (shortage != null && report.shortage() == null) {
+            if (shortage != null && report.shortage() == null && ticks >= nextWarningTick) {
+                nextWarningTick = ticks + WARNING_TICKS;
                 LOG.warn("This server keeps less history than it is set to, as {}", shortage);
             }
             report = nextReport(fetching, shortage);
