@@ -156,9 +156,9 @@ class BackToNormalTest {
             assertThat(story.leaderOf("share0")).isNotEqualTo(store);
         }
         store.process().stopStarving();
-        awaitStatus(ClusterStatus::settled);
+        ClusterStatus settled = awaitStatus(ClusterStatus::settled);
 
-        assertThat(story.leaderOf("share0")).isEqualTo(store);
+        assertThat(settled.groups().get(story.stage.groupOf("share0")).leader()).isEqualTo(store.id());
         assertThat(failuresSince(first)).isZero();
     }
 
@@ -301,14 +301,16 @@ class BackToNormalTest {
                 .count();
     }
 
-    private void awaitStatus(Predicate<ClusterStatus> condition) {
+    private ClusterStatus awaitStatus(Predicate<ClusterStatus> condition) {
         long deadlineMicros = story.cluster.timeline().nowMicros() + Micros.ofSeconds(30);
-        for (ClusterStatus status = status(); !condition.test(status); status = status()) {
+        ClusterStatus status = status();
+        for (; !condition.test(status); status = status()) {
             assertThat(story.cluster.timeline().nowMicros())
                     .as("waiting at %s", status)
                     .isLessThan(deadlineMicros);
             story.passMillis(100);
         }
+        return status;
     }
 
     private ClusterStatus status() {
