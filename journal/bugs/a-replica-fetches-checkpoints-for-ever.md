@@ -9,7 +9,7 @@ Reports: K16. Harm: hang. State: fixed.
 **Cause.** A checkpoint is of use only until the log after it has filled. If a fetch took longer than that, the leader offered a newer one, and the follower began again.
 
 **Fix.** The log cannot simply be kept, as it is in the heap, and the library trims its own by count. So the leader gives the follower time (`CatchUp`). If a hurried fetch is overtaken although pieces were arriving, the leader spaces its entries
-so that the log takes twice as long to fill, and doubles that at each further failure. It stops when a rejoining follower is admitted, or another has installed its checkpoint, and when the follower falls silent or gets no pieces.
+so that the log takes twice as long to fill, and adds half to that at each further failure. It stops when a rejoining follower is admitted, or another has installed its checkpoint, and when the follower falls silent or gets no pieces.
 The first version went on until every follower had caught up. A server that was merely slow then held its group back, which `SlowLeaderTest` and `HotHandoffTest` showed.
 
 **Cost.** While a replica is in that state, its group's commits wait for their turn: by the shipped numbers some milliseconds for each batch, and 100 ms at most. A fetch that outlasts 100,000 entries at that slowest pace, which is nearly three hours, or a

@@ -15,3 +15,5 @@ Reports: none. Harm: broken promise. State: fixed.
 **Cost.** None was seen.
 
 **Test.** `BackToNormalTest.norStallsOne` has the same bound. In 24 restarts with four seeds, the slowest call took 30 to 412 ms. Without the fix, 17 of them broke the bound, with up to 1,298 ms.
+
+**It came back once,** at 609 ms, when faster copies had shifted the draws, and this time we traced it. A fetch that needs about 1.5 s was just overtaken by a log that filled in 1.6, so the leader doubled that to 3.2. That is 32 ms an entry, and the hot key's 50 calls a second each need one, so they queued. After the first doubling the time now grows by half, which keeps it within 2.4 s there. A follower that needs a much slower log takes half as long again to get it.

@@ -104,7 +104,7 @@ final class LeadTransfers {
         long longestMicros = uptimes.values().stream().reduce(0L, Math::max);
         long leastMicros = Math.min(WARM_MICROS, longestMicros - CLEARLY_LATER_MICROS);
         return candidates.stream()
-                .filter(server -> uptimes.get(server) >= leastMicros)
+                .filter(server -> uptimes.getOrDefault(server, 0L) >= leastMicros)
                 .toList();
     }
 

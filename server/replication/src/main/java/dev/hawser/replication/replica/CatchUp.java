@@ -3,7 +3,8 @@ package dev.hawser.replication.replica;
 /**
  * A leader's view of one follower's attempts to catch up from a checkpoint. The leader's log is bounded, so a checkpoint
  * is of use only until the log after it has filled. A follower whose fetch takes longer would start again for ever. Its
- * second attempt is hurried. If that is overtaken too although it advanced, the leader slows its log, by half each time.
+ * second attempt is hurried. If that is overtaken too although it advanced, the leader slows its log by half, and then by a third
+ * each time. A larger step could slow it far more than is needed, and the writers of a hot key would queue.
  */
 final class CatchUp {
     private final Context context;
@@ -21,7 +22,9 @@ final class CatchUp {
         long now = context.listenedMicros();
         boolean needsTime = ++attempts > 2 && hasAdvanced;
         long longestMicros = context.settings.heartbeatMicros() * context.settings.checkpointEntries();
-        leastFillMicros = needsTime ? Math.min(2 * Math.max(leastFillMicros, now - offeredAtMicros), longestMicros) : 0;
+        long tookMicros = Math.max(leastFillMicros, now - offeredAtMicros);
+        long slowerMicros = leastFillMicros == 0 ? 2 * tookMicros : tookMicros * 3 / 2;
+        leastFillMicros = needsTime ? Math.min(slowerMicros, longestMicros) : 0;
         offeredAtMicros = now;
         hasAdvanced = false;
     }
