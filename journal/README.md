@@ -307,6 +307,7 @@ The build, and the code as a whole.
 | [trying-what-counts-as-committed](runs/0.6.0/trying-what-counts-as-committed.md) | Does any request miss a commit that a follower has confirmed, and what did a second reader find in turns and shadows? |
 | [against-0.5.0](runs/0.6.0/against-0.5.0.md) | What has the first work on speed gained on one machine? |
 | [real-machines](runs/0.6.0/real-machines.md) | Where does the time go when the whole port runs on 46 machines? |
+| [new-user-trial](runs/0.6.0/new-user-trial.md) | Do the guide, the packages and the drills work on a fresh clone, and what left the manual? |
 
 ### 0.5.0
 
