@@ -10,7 +10,7 @@ All trials were on fresh clones. The machine's load was between 100 and 390 on 3
 | The guide's first command | It printed nothing, and after 22 minutes it had built 7 of 17 modules. It ran Error Prone, compiled the tests and wrote Javadoc, on one thread. Without those it takes 138 s, and about as much processor time. It has not been timed on a quiet machine |
 | The guide's two programs, and the Spring service as an executable jar | They work outside the checkout |
 | The npm tarball | The first sample and the React entry compile with TypeScript 5.7 in strict mode without `skipLibCheck`, and run |
-| The wheel, `top`, quotas, `archive`, `changes --from`, `history --from` and Java's tables | About forty wrong inputs got a clear message, with two exceptions. [One is fixed](../../bugs/archive-with-a-wrong-id-says-that-it-has-archived.md). Python's `Hawser` raises an `AttributeError` for a list of addresses, against its declared type |
+| The wheel, `top`, quotas, `archive`, `changes --from`, `history --from` and Java's tables | About thirty wrong inputs got a clear message, with two exceptions. [One is fixed](../../bugs/archive-with-a-wrong-id-says-that-it-has-archived.md). Python's `Hawser` raises an `AttributeError` for a list of addresses, against its declared type |
 | The chart | It packs, lints and renders with Helm 4.2 |
 | The image | Not built, as that needs a registry |
 
