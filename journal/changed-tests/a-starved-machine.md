@@ -34,4 +34,4 @@ A page's waits are now two minutes, since one took over 30 s to load. The last c
 
 The reader wrote none of these changes, and agrees with the table but for two rows. `HttpCrowd` is looser: a crowd that fails nine times in ten now passes. `--busy-machine` is looser on real processes, since the simulation charges no processor time, and so cannot show an overload that feeds on that. Neither touches a check of safety.
 
-Since that reading, `HttpCrowd` sends four crowds at most, which is stricter, and allows a 504, which is looser. The reader finds `HeldCommit` and `DamagedLogsTest` as strict.
+Since that reading, `HttpCrowd` sends four crowds at most, which is stricter, and allows a 504, which is looser. The reader finds `HeldCommit`, `DamagedLogsTest`, `BackupTest` and the pages' longer waits as strict.

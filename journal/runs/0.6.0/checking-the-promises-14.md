@@ -1,6 +1,6 @@
 # Checking the old and the new promises of 0.6.0 in one record
 
-Somebody who wrote none of the product's code read the late repairs, and ran `a3e8d30a` and `22221744`. **No record that could be judged broke a promise of safety. No run held 10,000 commits a second,** as the machine's load was 130 to 420 on 32 cores. So these runs say nothing of speed, and little of which calls should fail.
+Somebody who wrote none of the product's code read the late repairs, and ran `a3e8d30a`, `22221744` and `0d0d4a77`. **No record that could be judged broke a promise of safety. No run held 10,000 commits a second,** as the machine's load was 130 to 420 on 32 cores. So these runs say nothing of speed, and little of which calls should fail.
 
 ## The method
 
@@ -16,7 +16,7 @@ It is that of [the twelfth check](checking-the-promises-12.md), with its hot key
 | `archive` under two writers | The file has just the confirmed commits, and the share is gone |
 | An import of that file and 20,000 more entries | A reader never sees a part of the closed share, and in the end it equals the file |
 
-We did not plant faults in a record to see that the new checks catch them.
+The judge caught each of 21 faults that we planted in a record, among them one in Python's copy, a restore, an export and a listing. The checks of tables, quotas, archives and imports have had no such trial.
 
 ## The runs
 
@@ -26,6 +26,7 @@ We did not plant faults in a record to see that the new checks catch them.
 | 0.5.0 to `a3e8d30a` | 6, 3 | The same with some kills in place of stops. Then two keepers and a leader are killed | 828,654 | 2,100 | 18,776 |
 | 0.5.0 to `22221744`, with all stores as keepers | 6, 3 | A rolling upgrade in which one server goes back. A leader is killed | 513,257 | 1,900 | 234,132, on cores that it shared with the next run |
 | `22221744` | 3, 1 | The leader is killed, frozen, cut off, drained and loses power. All lose power | 642,863 | 800 to 7,300, of 11,000 offered | 1.5 million, in an overload from the start |
+| `0d0d4a77` | 3, 3 | A leader is killed | 15,820 | 200, on one core | 3,606 |
 
 Each upgrade had Java clients of both releases, also on the hot key, two indexes, a consumer of 0.5.0, a lease, and 0.5.0's continuous backup, which this release then continued. The users that need 0.6.0 began after the switch.
 
