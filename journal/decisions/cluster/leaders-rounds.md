@@ -97,6 +97,8 @@ Each real figure is one run on a machine with a load of 140 to 280. That makes b
 | p50 / p99 in ms, before | 7.3 / 10.0 | 8.8 / 11.7 | 10.3 / 14.0 | 22.3 / 28.9 |
 | Now | 6.4 / 9.0 | 9.0 / 11.7 | 9.0 / 11.7 | 9.0 / 11.7 |
 
+On 8f176e037, three of the simulated rows were run again: 2.19 for the parcels, 1.0 for the p99, and 1.75 for the handoff, which was 2.06 and 3.60 ms.
+
 **The leader's thread** took 16.4 µs a commit alone and 20.2 beside the empty group, and all servers 166 and 180. A round costs the leader a packet for each keeper, and votes that have waited for one no longer share the packet of their batch. In the simulation the empty group adds 11% to all parcels, and 84% to those that the leader's server sends. Asking only the quickest majority first has not been tried.
 
 **The parcels** grow by 26,400 from one port to ten. Of those, 15,000 are that [every store still speaks to every server](who-watches-whom.md#what-stands-in-the-way), and 11,400 are rounds. Twelve keepers in place of five cost 6,500, and no latency.
