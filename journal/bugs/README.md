@@ -466,6 +466,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After leaping past the start of a follower's log, a new leader asks about every entry](leaps-past-the-start-of-a-log-end-in-probes.md) | a tester | hang | fixed |
 | [A long list of shares costs a slow process its session](long-reply-taken-for-silence.md) | K19 | hang | fixed |
 | [Many consumers of a large object stall the feed](many-consumers-of-a-large-object-stall-the-feed.md) | none | hang | fixed |
+| [Many hubs with eight pulls each never end a copy, and commits stop](many-hubs-never-end-their-copies.md) | none | hang | fixed |
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
 | [Behind nginx, the HTTP feed delivers nothing](nginx-holds-back-the-http-feed.md) | a tester | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |

@@ -17,7 +17,7 @@ Only the last was built.
 | A higher fixed rate | At 128 MB a second, the chunks of twenty hubs would queue ahead of the votes on a link of 1 Gbit/s |
 | **A window of 1 MB for all of a replica's copies** | The next request acknowledges a chunk, so the rate follows the time and bandwidth that are left. A chunk lapses after 32 ms, which keeps the old rate as the least |
 
-A crowded leader and a move keep the old rate. A hub pulls one more share at a time for each 32 that wait, up to eight. Eight for every hub would fill a store's 256 open copies with 32 gateways.
+A crowded leader and a move keep the old rate. A hub pulls one more share at a time for each 32 that wait, up to eight, but [only while its chunks come quickly](../../bugs/many-hubs-never-end-their-copies.md).
 The shares that most sessions wait for go first, or the other processes of a lost gateway would wait behind its reader of all shares.
 
 ## Measured

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway;
 import static dev.hawser.server.gateway.Scene.filler;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -11,7 +12,11 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.gateway.affinity.GatewayLoad;
 import dev.hawser.server.peers.ToGroup;
+import dev.hawser.server.peers.ToHub;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,14 +67,37 @@ class DearToMoveTest {
         assertThat(process.takeOne(ToProcess.Fallbacks.class).dearToMove()).isTrue();
     }
 
+    /** Slow chunks show that the replica or its link is full, and many hubs with eight each would then never end a copy. */
     @ParameterizedTest
-    @CsvSource({"16, 2", "400, 8"})
-    void aLongQueueOfSharesIsCopiedSeveralAtATime(int shares, int atOnce) {
-        scene.first.servingCopies = false;
-        scene.process().askToOpen(newShares(shares));
-        scene.runMillis(100);
+    @CsvSource({"16, 5, 2", "400, 5, 8", "400, 80, 2"})
+    void aLongQueueOfSharesIsCopiedSeveralAtATimeIfChunksComeQuickly(int shares, int chunkMillis, int atOnce) {
+        ShareEntry[] all = newShares(shares);
+        for (ShareEntry share : all) {
+            scene.first.commit(
+                    share,
+                    IntStream.range(0, 20)
+                            .mapToObj(key -> filler("k" + key, 200))
+                            .toArray(Change[]::new));
+        }
+        Set<Long> underWay = new HashSet<>();
+        var counts = new IntSummaryStatistics();
+        scene.network = message -> {
+            if (!(message instanceof ToHub.CopyChunk chunk)) {
+                return List.of(0L);
+            }
+            if (chunk.last()) {
+                underWay.remove(chunk.copy());
+            } else {
+                underWay.add(chunk.copy());
+            }
+            counts.accept(underWay.size());
+            return List.of(Micros.ofMillis(chunkMillis));
+        };
 
-        assertThat(scene.first.take(ToGroup.AskCopy.class)).hasSize(atOnce);
+        scene.process().askToOpen(all);
+        scene.runMillis(100 * chunkMillis);
+
+        assertThat(counts.getMax()).isEqualTo(atOnce);
     }
 
     @Test

@@ -26,6 +26,12 @@ final class Copier {
     /** Each pull has one chunk on its way, so a long queue, as for a reader of all shares, gets more of them. */
     private static final int WAITING_SHARES_PER_PULL = 32;
 
+    /**
+     * Those further pulls must be earned by chunks that come this quickly. Otherwise many hubs together would fill the replica's link or its
+     * table of copies, and would all keep beginning again.
+     */
+    private static final long QUICK_CHUNK_MICROS = 50_000;
+
     private static final int FIRST_PATIENCE_TICKS = 20;
     private static final int MAX_PATIENCE_TICKS = 80;
 
@@ -42,6 +48,7 @@ final class Copier {
     private final List<Pull> pulls = new ArrayList<>();
     private int leaderOnlyTicks;
     private int longestQueue;
+    private int earnedPulls;
 
     Copier(
             Loop loop,
@@ -126,8 +133,8 @@ final class Copier {
     void startMore() {
         pulls.removeIf(pull -> pull.share.isDiscarded());
         longestQueue = waiting.isEmpty() ? 0 : Math.max(longestQueue, waiting.size());
-        int atOnce = Math.min(AskCopy.USUALLY_AT_ONCE + longestQueue / WAITING_SHARES_PER_PULL, MOST_AT_ONCE);
-        while (pulls.size() < atOnce && !waiting.isEmpty()) {
+        earnedPulls = Math.min(earnedPulls, longestQueue / WAITING_SHARES_PER_PULL);
+        while (pulls.size() < AskCopy.USUALLY_AT_ONCE + earnedPulls && !waiting.isEmpty()) {
             HeldShare share = waiting.remove();
             if (!share.isDiscarded()) {
                 start(share);
@@ -154,6 +161,7 @@ final class Copier {
         private long heldBytes;
         private long opening;
         private final NavigableMap<Key, Long> indexFromKey = new TreeMap<>();
+        private long waitsSinceMicros;
         private int waitedTicks;
         private int patienceTicks = FIRST_PATIENCE_TICKS;
 
@@ -172,6 +180,7 @@ final class Copier {
             indexFromKey.clear();
             nextChunk = 0;
             waitedTicks = 0;
+            waitsSinceMicros = loop.nowMicros();
             ask();
         }
 
@@ -180,6 +189,7 @@ final class Copier {
                 restart();
                 return;
             }
+            notePace(chunk);
             opening = chunk.opening();
             indexFromKey.put(chunk.from(), chunk.index());
             nextChunk++;
@@ -199,6 +209,15 @@ final class Copier {
             });
         }
 
+        /** A last chunk may be quick only because it is small. */
+        private void notePace(CopyChunk chunk) {
+            if (loop.nowMicros() - waitsSinceMicros > QUICK_CHUNK_MICROS) {
+                earnedPulls = Math.max(0, earnedPulls - 1);
+            } else if (!chunk.last()) {
+                earnedPulls = Math.min(earnedPulls + 1, MOST_AT_ONCE - AskCopy.USUALLY_AT_ONCE);
+            }
+        }
+
         private void goOn(boolean isWhole) {
             isLoading = false;
             room.add(objects.heldBytes() - heldBytes);
@@ -210,6 +229,7 @@ final class Copier {
                 return;
             }
             if (!isWhole) {
+                waitsSinceMicros = loop.nowMicros();
                 ask();
                 return;
             }
