@@ -95,7 +95,7 @@ class DearToMoveTest {
         };
 
         scene.process().askToOpen(all);
-        scene.runMillis(100 * chunkMillis);
+        scene.runMillis(100L * chunkMillis);
 
         assertThat(counts.getMax()).isEqualTo(atOnce);
     }
