@@ -296,6 +296,7 @@ The build, and the code as a whole.
 | [trying-closed-shares](runs/0.6.0/trying-closed-shares.md) | What did a second pair of eyes find in closed shares, imports and consumers, and what held? |
 | [trying-unknown-fields-in-java](runs/0.6.0/trying-unknown-fields-in-java.md) | Which of the gaps that the two rules left in Java are true limits? |
 | [checking-the-promises-11](runs/0.6.0/checking-the-promises-11.md) | Does 0.6.0 keep them at 10,000 commits a second, and through its upgrade? |
+| [trying-the-last-changes](runs/0.6.0/trying-the-last-changes.md) | What did a fresh reader break in the last changes before the release? |
 | [checking-the-promises-12](runs/0.6.0/checking-the-promises-12.md) | Does it keep them with a hot key, the new rule for overload and the followers' count? |
 | [checking-the-promises-13](runs/0.6.0/checking-the-promises-13.md) | Does it keep them with five time keepers, and with checkpoints that overwrite old files? |
 | [checking-the-promises-14](runs/0.6.0/checking-the-promises-14.md) | Does it keep the promises of tables, Python, quotas, archives and backups too, and through its upgrade? |
