@@ -1,6 +1,6 @@
 # Checking the old and the new promises of 0.6.0 in one record
 
-Somebody who wrote none of the product's code read the late repairs, and ran `a3e8d30a`, `22221744` and `0d0d4a77`. **No record that could be judged broke a promise of safety. No run held 10,000 commits a second,** as the machine's load was 130 to 420 on 32 cores. So these runs say nothing of speed, and little of which calls should fail.
+**No record broke a promise of safety.** [The last check](#the-last-check) ran on `a5540f09`, after the last change of the product, at 10,700 to 10,900 commits a second. Two calls of Python failed while a server was frozen, which row 41 forbids.
 
 ## The method
 
@@ -18,7 +18,36 @@ It is that of [the twelfth check](checking-the-promises-12.md), with its hot key
 
 The judge caught each of 21 faults that we planted in a record, among them one in Python's copy, a restore, an export and a listing. The checks of tables, quotas, archives and imports have had no such trial.
 
-## The runs
+## The last check
+
+Somebody who wrote none of the product's code ran it on 32 cores, beside other work. Each server was a store and a gateway, and each group had three replicas. About 11,000 calls a second were offered, and 2,000 in the upgrade. About one commit in twenty changes nothing. The rate is that of the median second from the first fault on.
+
+| Stores, groups | Faults | Commits | A second | Failed calls of Java and TypeScript with the default deadline |
+|---|---|---|---|---|
+| 3, 1 | The leader is killed, frozen, cut off, drained and loses power. A follower is wiped. All lose power | 1,550,072 | 10,842 | 74,593, all when all lost power |
+| 3, 3 | A leader is killed and frozen. A share moves under a fault. All lose power. While clocks leap, a keeper gets an old disk, is cut off and is wiped | 1,651,873 | 10,688 | 119,773, all when all lost power |
+| 6, 1 | A gateway is killed. A store is frozen and one is cut off. The leader's disk hangs, and a leader is stopped. A client pauses, and all clients are cut off. Two stores lose power, and one is wiped | 1,695,814 | 10,884 | 29,529, all when the clients were cut off |
+| 6, 3 | A leader is cut off, loses power and is drained. A share moves under a fault. While clocks leap, keepers are killed and wiped. All lose power | 1,727,784 | 10,779 | 95,964, all when all lost power |
+| 6, 3 | A rolling upgrade from 0.5.0 in which one server goes back. Then keepers are killed and get old disks | 403,124 | 2,098 | None |
+
+With three stores and one group, the loss of the leader stopped commits for at most 0.6 s. A power cut of all stopped them for 6.3 to 9.8 s. All was well within 23 s of each fault's end, so the servers that stayed behind in [the earlier runs](#the-earlier-runs) were probably only starved.
+
+Twenty-one small scenarios also kept every promise, one of them only after a repair of its own (see below). They ran far below that rate, and have mixed faults, recoveries, cold starts, rollbacks, damaged files, twins, reused names and ids, leaping clocks, a lost directory, merges, leases, restores and imports.
+
+- **Judged and kept:** rows 1 to 21, 23 to 40, 42 to 53, 60 (TypeScript), 66 to 76, and all that the table of users demands. Row 41 was kept for Java and TypeScript.
+- **Not judged:** rows 22, 54 to 59, 61 to 65 and 77 to 79, the Spring starter, quotas of rates, colocations, a secured cluster, and more than twelve stores, where only some are keepers. No upgrade ran at full load. The signals that should have interrupted imports came after their last write, so only a failover interrupted one.
+
+### What we traced
+
+| Sign | Whose | Cause |
+|---|---|---|
+| Two calls of Python ended as `Unavailable` after 8 s, with nothing written | The product's | Their gateway was frozen for 5 s, which is just how long Python bears silence. So its copy stayed there, stood still, and was still 2.4 s behind when the calls gave up. They probably kept reading stale values. The judge does not count Python's failures, so we read them by hand. This is not mended |
+| Row 70: a lease ended once | The judge's | Its holder had been cut off from all servers for 3.04 s, and its time to live was 3 s. The manual says that it ends then, but the judge counts every end |
+| Rows 25 and 29 in the scenario of imports | The scenario's | Its writer dropped a field, which was rightly refused, and the record broke off with calls unresolved. One of those was the delete that the snapshot showed. With `overwrite`, two seeds kept every row |
+
+## The earlier runs
+
+Another reader ran `a3e8d30a`, `22221744` and `0d0d4a77`. None of these runs held 10,000 commits a second, as the machine's load was 130 to 420 on 32 cores. So they say nothing of speed, and little of which calls should fail.
 
 | Build | Stores, groups | Faults | Commits | A second | Failed calls with the default deadline |
 |---|---|---|---|---|---|
@@ -36,13 +65,8 @@ Three more runs with six or seven stores gave no verdict, as clients timed out b
 
 Small scenarios of 25 s kept every promise on `a3e8d30a`: all faults mixed, reused names, a restore under old clients, races of ids over HTTP, leases, and interrupted imports. A late move did on `22221744`. The others starved.
 
-## What no record covers
-
-- **Prepared, but not judged here:** rows 4 to 7, 12, 26, 27, 35, 38, 43, 49, 52 and 72, and that rows 41, 44 and 74 fail no call at full load.
-- **Not in this record at all:** rows 22, 54 to 59, 61 to 65 and 77 to 79, quotas of rates, colocations, a secured cluster, and more than twelve stores, where only some are keepers.
-
 ## The reading
 
-We found no way to break `8e845df6`, `98d50872`, `ccccc72e`, `7d1a982e`, `ece6186c`, `fd3eb7b4`, `a7c4441b`, `a5a3519a`, `5bee90e9`, `2832feb3`, `7a114427`, `d0195007` or `5a70aff4`. They got no trials of their own, beyond the runs above and [the tests](../../changed-tests/second-reading-of-late-repairs.md).
+The other reader found no way to break `8e845df6`, `98d50872`, `ccccc72e`, `7d1a982e`, `ece6186c`, `fd3eb7b4`, `a7c4441b`, `a5a3519a`, `5bee90e9`, `2832feb3`, `7a114427`, `d0195007` or `5a70aff4`. They got no trials of their own, beyond the runs above and [the tests](../../changed-tests/second-reading-of-late-repairs.md).
 
 A client once logged a failed dial as "failed: null: /ADDRESS". We left that.
