@@ -306,7 +306,8 @@ The build, and the code as a whole.
 | [trying-http-and-tokens](runs/0.6.0/trying-http-and-tokens.md) | What did a stranger find in HTTP's ids and listings, in revocations and in the chart? |
 | [trying-archives-quotas-and-python](runs/0.6.0/trying-archives-quotas-and-python.md) | What did a second reader find in archives, quotas, `changes --from`, HTTP's new writes and Python, and what held? |
 | [trying-what-counts-as-committed](runs/0.6.0/trying-what-counts-as-committed.md) | Does any request miss a commit that a follower has confirmed, and what did a second reader find in turns and shadows? |
-| [against-0.5.0](runs/0.6.0/against-0.5.0.md) | What has the first work on speed gained on one machine? |
+| [against-0.5.0](runs/0.6.0/against-0.5.0.md) | What has 0.6.0 gained on one machine, against 0.5.0 and the first version, and which thread limits each missed goal? |
+| [an-hour](runs/0.6.0/an-hour.md) | Do the heaps or the latency grow in an hour of `peak`? |
 | [real-machines](runs/0.6.0/real-machines.md) | Where does the time go when the whole port runs on 46 machines? |
 | [new-user-trial](runs/0.6.0/new-user-trial.md) | Do the guide, the packages and the drills work on a fresh clone, and what left the manual? |
 

@@ -24,3 +24,5 @@ The old and the new code agreed on 150,000 random values and 300,000 random puts
 **At ten times the size.** We ran 22 kinds of work with 6,000 and with 60,000 items, or a fixed part of those: puts, deletes, guards, queues, lists, indexes, opens, fetches, the past, shares and leases. No time grew by more than tenfold. What the server allocated grew by 4 to 11 times, except with leases. There it grew twentyfold, and we did not find out why.
 
 **Test.** `FoldedChangesTest.aLargePatchStaysInTheEntries` and `ParsedBodyTest` hold the fixes. `AllBudgetsTest` is expected to fail. It shows the sum of the budgets, and not the crash, which depends on timing.
+
+**Why no smaller number mends it.** On a heap of 256 MB, the budgets in that test add up to 270 MB, of which open shares have 125. Halving theirs would make the test pass. But a crowd of 138 callers hardly uses that budget, so the crash would stay, and we left the test failing.

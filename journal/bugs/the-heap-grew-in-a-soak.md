@@ -4,7 +4,7 @@ Reports: K38. Harm: broken promise. State: not reproduced.
 
 **Found by** [forty minutes of `peak`](../decisions/client/one-log-moves.md#forty-minutes-of-heap).
 
-**For users.** The servers' heaps once grew by 14% in forty minutes at full load; an hour at a much lower rate showed no leak that explains it.
+**For users.** The servers' heaps once grew by 14% in forty minutes at full load; two runs of an hour at lower rates showed no steady leak that explains it.
 
 **That run's samples** show no steady growth. Their sum was 1,986 MiB in minute 10 and 2,049 in minute 36. Nearly all of the rest came at once, in minute 38 and on the gateways, when the machine was starved. Two of them then grew to the size of the third, as they would if processes had [scattered](a-cut-scatters-processes.md) and all three had copied every share.
 
@@ -19,3 +19,5 @@ Reports: K38. Harm: broken promise. State: not reproduced.
 | The clients | 9.0 | 9.2 | 9.4 | 9.4 |
 
 Three things grew steadily. The directory's memory of orders stopped at its 4,096. The clients kept the ids that the load made and never used, of which they keep 250,000 at most. And the gateway [kept the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md), at 0.2 MB an hour. That was the only leak, and it cannot explain the 14%. No server was restarted in this run, and its rate was far below that of `peak`.
+
+**[An hour of `peak`](../runs/0.6.0/an-hour.md)** at 8,200 commits a second had slow subscribers, a failover and a cut. The gateways grew by 5% and 1%, with no trend. One store rose by 55% in one step, as [its gateway kept copies](a-store-keeps-copies-for-shortcuts.md), which is mended. So both runs grew in a step after a stall, and not with their commits. The page stays open, as no hour has yet stayed under 5%.
