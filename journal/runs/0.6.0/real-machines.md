@@ -342,3 +342,9 @@ With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that 
 ### The question
 
 In [the crowd](../../decisions/verify/crowd.md#the-crowd-of-060), queued entries filled the leader's one lane for minutes. Does a second lane on the stores end that? And what do a rolling restart, a lost follower, a lost gateway, a starved leader and a restart of all stores cost at the full rate?
+
+## The eleventh visit
+
+### The question
+
+What are the release's own figures, in three runs of five minutes and with a frozen leader?
