@@ -343,6 +343,36 @@ With a frozen leader 11,279 calls failed, but the idle floor was 28 ms, so that 
 
 In [the crowd](../../decisions/verify/crowd.md#the-crowd-of-060), queued entries filled the leader's one lane for minutes. Does a second lane on the stores end that? And what do a rolling restart, a lost follower, a lost gateway, a starved leader and a restart of all stores cost at the full rate?
 
+### The answer
+
+**A second lane does not end the queue, and on these hosts 0.6.0 did better than 0.5.0.** Each is one run after 45 s of warm-up, and none had a violation. The hosts withheld up to 44% of a store's time, and most runs' idle floors are too bad for them to count. The visit cost 103 core-hours.
+
+| Calm for 75 s; times in ms | One lane | Two lanes | 0.5.0 | With room for ordinary calls |
+|---|---|---|---|---|
+| Commit | `222217444` | `222217444` | `e442b918` | `c301c3564` |
+| The idle floor; its queued p99; the loaded floor | 6.5; 57; 21.2 | 12.1; 582; 18.3 | 5.1; 57; 10.3 | 5.7; 67; 9.1 |
+| Handoff | 34.8 | 26.1 | 39.0 | 19.1 |
+| `status` until visible, p50; p99 | 74; never | 74; 7,700 | 61; 6,029 | 30; 2,556 |
+| `hotEntry`, p50 | 1,458 | 766 | 1,294 | 65 |
+| Failed calls | 87,849 | 39,295 | 29,173 | 14,055 |
+| Clients' cores | 26.6 | 26.4 | 33.8 | 26.8 |
+
+With two lanes the entries still queued throughout, and the lanes waited for a core almost as long as they ran. The default stays.
+The last run has the repair (`4b0d62c38`) that keeps a process's hot calls from filling its window. Its entries did not queue, so it does not prove that repair. Eighteen of its twenty drivers had a p99 of 77 to 465 ms. One lost a third of its time to its host. The other failed 11,000 calls in 15 s with stale views, although its host withheld little. Its compiler, collector and workers were busy, and we did not find the cause.
+
+The faults were played on `222217444`, while the entries queued and 1,000 to 4,000 ordinary calls failed each second **before** any fault. So they show the stalls, but say little of failed calls.
+
+| Fault | Longest time without a commit | Thousands of ordinary commits in the next seconds, of 58 | Failed in the run |
+|---|---|---|---|
+| A rolling restart: the first leader | 0.38 s in the whole run | 17, 10, 49, 47, 56, 62, 58, 87 | 267,473 |
+| Its successor, 36 s later | | 36, 12, 21, 46, 55, 69, 72, 80 | |
+| Its follower, and its gateway | | No dip that stands out | |
+| A follower freezes for 10 s | 0.17 s | No dip that stands out | 126,824 |
+| A gateway freezes for 10 s | 0.12 s | No dip at first, and about 30 for four seconds after its return | 151,655 |
+| The leader gets half of its time | 0.40 s. The lead moved after 2 s | 38, 13, 8, 34, 50, 81, 79, 85 | 126,975 |
+
+So a planned change of leader still costs about two seconds of commits, as a frozen leader does. The successor is cold.
+
 ## The eleventh visit
 
 ### The question
