@@ -545,6 +545,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One key with a new enum constant made a whole map unusable for the old release](a-new-enum-constant-in-a-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [A lease whose holder dies just after the acquire lasts up to 10 s too long](a-new-lease-outlives-its-dead-holder.md) | none | broken promise | fixed |
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
+| [A newcomer is passed during its second try](a-newcomer-is-passed-in-its-second-try.md) | none | broken promise | not reproduced |
 | [A note of the library stops a feed's consumer for good](a-note-stops-a-feeds-consumer.md) | none | broken promise | fixed |
 | [A pause of the process lets a Java write overtake an earlier, quick body](a-pause-lets-a-write-overtake-a-quick-body.md) | a tester | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
@@ -622,6 +623,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow spell that was long over turned a conflict into an overload](an-old-slow-spell-hides-a-conflict.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
+| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | none | broken promise | open, without a test |
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
@@ -668,6 +670,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [Python 3.13 refuses the authority that the manual makes](python-refuses-the-documented-authority.md) | issue 61 | broken promise | fixed |
+| [Python stays with a frozen gateway](python-stays-with-a-frozen-gateway.md) | none | broken promise | open, without a test |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [`recover install` refuses a disk that has room](recover-install-refuses-a-disk-that-has-room.md) | recover-install-refuses-a-disk-that-has-room | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
