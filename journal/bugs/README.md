@@ -516,6 +516,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
 | [A distant holder's grant waits for a receipt](a-grant-waits-for-a-receipt.md) | none | broken promise | fixed |
 | [A list that gets appends could still not be read over HTTP](a-growing-list-still-cannot-be-read.md) | a tester | broken promise | fixed |
+| [A healthy cluster does not settle](a-healthy-cluster-does-not-settle.md) | none | broken promise | open, without a test |
 | [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |

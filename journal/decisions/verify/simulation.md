@@ -205,7 +205,7 @@ being served, and `force-rejoin`. We added workload or faults for `awaitChange`,
 
 ## The search before 0.6.0
 
-30,000 new seeds were planned. The machine was so busy that a seed took several seconds of processor time, and the search got less than a core. These ran first, and none failed. The counts are those of each last report.
+30,000 new seeds were planned. The machine was so busy that a seed took several seconds of processor time, and the search got less than a core. So 4,801 ran. None broke a promise of safety, but [one call waited too long](../../bugs/a-newcomer-is-passed-in-its-second-try.md), and [one cluster did not settle](../../bugs/a-healthy-cluster-does-not-settle.md). The counts are those of each last report.
 
 | Commit | Plain | Harsh |
 |---|---|---|
@@ -213,5 +213,6 @@ being served, and `force-rejoin`. We added workload or faults for `awaitChange`,
 | That, with whole groups as keepers | 40 from 11,900,000 | |
 | 5bec33dc8 | 213 from 12,100,000 | 244 from 1,200,100,000 |
 | 222217444 | 121 from 12,200,000 | 116 from 1,200,200,000 |
+| 8f176e037 | 2,193 from 12,300,000, of which two failed | 1,872 from 1,200,300,000 |
 
 The plain search on 5bec33dc8 ended by running out of 3 GB, and the harsh one then held 136 clusters. A thread keeps its last call to each connection until that ends, and a killed process's never does. Each seed now has a thread of its own, and after 120 seeds two threads held two clusters.

@@ -378,3 +378,60 @@ So a planned change of leader still costs about two seconds of commits, as a fro
 ### The question
 
 What are the release's own figures, in three runs of five minutes and with a frozen leader?
+
+### The answer
+
+**On fair hosts the release is as quick as the prototype, and misses the number with it. It has no slack for a bad minute.** These are runs of `eef4f545a` with default settings, and none had a violation. [performance.md](../../../docs/performance.md#many-machines) has their figures. The visit cost 108 core-hours.
+
+| Times in ms | The limit | The prototype, before | Hawser, the first run |
+|---|---|---|---|
+| An ordinary call until confirmed, p50 | 7 | 12 | 13 |
+| Until visible, p99 | 27 | 51 | 62 |
+| The handoff, on a floor of 4.8 idle and 5.0 loaded | 3.6 | 5.9 | 7.2 |
+| The header until visible, p99 | 25 | 139 | 152 |
+
+The limit is counted as before. In that run an ordinary call waited on average for 0.6 ms in its body, 13.8 for its answer and 7.3 for the watcher's frame, and not at all in its process's queue.
+
+| Machine | Computing | Kernel | Awaiting the disk | Withheld | Idle | MB/s to disk | Threads' cores: running + awaiting a core |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Store 1 | 16% | 22% | 3% | 1% | 57% | 59 | store 0.38 + 0.06, objects 0.23 + 0.02, lane 0.15 + 0.04, sockets 0.13 + 0.04, disk-history 0.12 + 0.01, disk-log 0.07 + 0.03 |
+| Store 2 | 20% | 21% | 5% | 3% | 50% | 61 | objects 0.38 + 0.03, store 0.38 + 0.05, disk-history 0.17 + 0.02, lane 0.16 + 0.04, disk-log 0.12 + 0.04, disk-checkpo 0.08 + 0.01 |
+| Store 3 | 13% | 16% | 3% | 5% | 61% | 60 | objects 0.25 + 0.01, store 0.24 + 0.02, disk-history 0.13 + 0.01, lane 0.10 + 0.02, disk-log 0.07 + 0.02 |
+| The median gateway | 12% | 26% | 0% | 4% | 53% | 0 | lane 0.38 + 0.08 |
+| The busiest gateway | 26% | 25% | 0% | 5% | 40% | 0 | lane 0.53 + 0.17, copies 0.24 + 0.04 |
+| The median driver | 23% | 23% | 0% | 5% | 49% | 0 | client 0.71 + 0.31, folder 0.12 + 0.05, bench-pacer 0.10 + 0.09, bench-backgroun 0.08 + 0.03, Shenandoah GC T 0.05 + 0.02 |
+| The busiest driver | 29% | 27% | 0% | 3% | 40% | 0 | client 0.85 + 0.52, folder 0.14 + 0.09, bench-pacer 0.11 + 0.15, bench-backgroun 0.10 + 0.05, Shenandoah GC T 0.06 + 0.04 |
+
+Stores took 4.1 cores.
+Gateways took 9.3 cores.
+Drivers took 23.4 cores.
+
+| Each driver's calls, in ms | Half of the drivers | 90% | The last |
+| --- | --- | --- | --- |
+| Confirmed p50 | 13 | 15 | 20 |
+| Visible p99 | 57 | 82 | 114 |
+
+| The slowest drivers | Visible p99 | Its generator's p99 | Cores | Withheld | In its worst second |
+| --- | --- | --- | --- | --- | --- |
+| 11 | 114 | 6.9 | 1.3 | 26% | 51% |
+| 10 | 94 | 1.3 | 1.1 | 3% | 24% |
+| 0 | 82 | 1.3 | 1.1 | 3% | 24% |
+
+**Why the other two failed.** The third run failed no call for 260 s. Then the leader's host withheld 1.6 to 2.3 cores, and that of a follower as much, and the entries queued. In the second, the lead had been moved off a starved store during the warm-up, and the header's backlog from that lasted until second 70. Its last 20 s failed 13,462 calls, while the leader's host withheld 1.3 cores.
+In the third run the entries queued and **no ordinary call failed,** which is what `4b0d62c38` was for.
+
+**The frozen leader.** Its successor was always server 2, whose machine was the slowest of the three, as its thread took 57% for the work for which server 1's took 38%.
+
+| Run | Thousands of ordinary commits in the first seconds, of 58 | Ordinary calls were normal after | Failed calls |
+|---|---|---|---|
+| 1 | 30, 80, 63, 58 | 2 s | 901, all of the header, which was 5 s behind before |
+| 2 | 13, 29, 33, 36, 37, 47, 45, 58 | Not within 30 s | 96,622 |
+| 3 | 18, 56, 63, 56, 63, 50, 70, 75 | 13 s | 1,299, all of the header |
+
+In the second run the successor stayed under the offered rate for seven seconds, although its host withheld little. Its compilers were busy, so we suspect cold code, but we took no profile.
+
+### What stands in the way
+
+1. **The way to the holder and back** takes 2.9 to 4.0 ms, on a floor of 2.0. With a handoff of 7 ms, the header is busy for seven tenths of the time, so any stall leaves a queue. On these machines the prototype missed the number too.
+2. **Queued entries are a second stable state,** in which every call on an entry needs a turn, and the turns fill the leader's lane.
+3. **A successor is cold,** in spite of its shadow, and has too little slack on a slow machine to make up for that.
