@@ -381,7 +381,7 @@ What are the release's own figures, in three runs of five minutes and with a fro
 
 ### The answer
 
-**On fair hosts the release is as quick as the prototype, and misses the number with it. It has no slack for a bad minute.** These are runs of `eef4f545a` with default settings, and none had a violation. [performance.md](../../../docs/performance.md#many-machines) has their figures. The visit cost 108 core-hours.
+**On fair hosts the release is nearly as quick as the prototype, and misses the number with it. It has no slack for a bad minute.** These are runs of `eef4f545a` with default settings, and none had a violation. [performance.md](../../../docs/performance.md#many-machines) has their figures. The visit cost 108 core-hours.
 
 | Times in ms | The limit | The prototype, before | Hawser, the first run |
 |---|---|---|---|
@@ -420,7 +420,7 @@ Drivers took 23.4 cores.
 **Why the other two failed.** The third run failed no call for 260 s. Then the leader's host withheld 1.6 to 2.3 cores, and that of a follower as much, and the entries queued. In the second, the lead had been moved off a starved store during the warm-up, and the header's backlog from that lasted until second 70. Its last 20 s failed 13,462 calls, while the leader's host withheld 1.3 cores.
 In the third run the entries queued and **no ordinary call failed,** which is what `4b0d62c38` was for.
 
-**The frozen leader.** Its successor was always server 2, whose machine was the slowest of the three, as its thread took 57% for the work for which server 1's took 38%.
+**The frozen leader.** In the second and third run its successor was server 2, whose machine seems the slowest of the three. As the leader of a calm run its thread took 57%, where server 1's took 38 to 40%.
 
 | Run | Thousands of ordinary commits in the first seconds, of 58 | Ordinary calls were normal after | Failed calls |
 |---|---|---|---|
