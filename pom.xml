@@ -5,7 +5,7 @@
 
   <groupId>dev.hawser</groupId>
   <artifactId>hawser-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
 
   <description>Live shared objects with optimistic, strictly serializable transactions</description>

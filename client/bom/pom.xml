@@ -6,7 +6,7 @@
   <!-- This has no parent, because whoever imports it would get the parent's versions of Netty and Jackson too. -->
   <groupId>dev.hawser</groupId>
   <artifactId>hawser-bom</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
 
   <name>hawser-bom</name>

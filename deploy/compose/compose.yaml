@@ -3,7 +3,7 @@
 #   docker compose run --rm init    # Once: creates the cluster.
 #   docker compose up --detach
 
-x-image: &image ${HAWSER_IMAGE:-hawser:0.6.0}
+x-image: &image ${HAWSER_IMAGE:-hawser:0.7.0}
 x-config: &config ./hawser.toml:/etc/hawser/hawser.toml:ro
 
 x-server: &server

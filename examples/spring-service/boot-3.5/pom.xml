@@ -11,7 +11,7 @@
 
   <groupId>dev.hawser.examples</groupId>
   <artifactId>yard-service-boot3</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>The same service and tests on Spring Boot 3.5</description>
 
   <properties>
@@ -24,7 +24,7 @@
       <dependency>
         <groupId>dev.hawser</groupId>
         <artifactId>hawser-bom</artifactId>
-        <version>0.6.0</version>
+        <version>0.7.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

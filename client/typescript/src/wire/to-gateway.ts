@@ -5,7 +5,7 @@ import { type ResumePoint, writeResumePoint } from './resume-point.js';
 
 /** The oldest version that this client speaks, and the newest. */
 export const VERSION = 10;
-export const NEWEST_VERSION = 11;
+export const NEWEST_VERSION = 12;
 
 type WithoutRequest<Message> = Message extends { request: number } ? Omit<Message, 'request'> : never;
 

@@ -6,10 +6,10 @@ package dev.hawser.kernel.wire;
  */
 public record Versions(int oldest, int newest) {
     /** Of the messages between a process and a gateway. */
-    public static final Versions CLIENT = new Versions(10, 11);
+    public static final Versions CLIENT = new Versions(10, 12);
 
     /** Of the messages between servers, and of their data folders. */
-    public static final Versions CLUSTER = new Versions(10, 11);
+    public static final Versions CLUSTER = new Versions(10, 12);
 
     public boolean overlaps(Versions other) {
         return oldest <= other.newest && other.oldest <= newest;

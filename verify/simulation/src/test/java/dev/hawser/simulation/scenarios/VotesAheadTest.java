@@ -104,8 +104,8 @@ class VotesAheadTest {
     }
 
     @Test
-    void aClusterOfTheLastReleaseGetsNeitherWordsNorVotesAhead() {
-        var crowd = new Crowd(3, NEWEST - 1);
+    void aClusterOfVersion10GetsNeitherWordsNorVotesAhead() {
+        var crowd = new Crowd(3, Versions.CLUSTER.oldest());
         crowd.story.passMillis(100);
 
         assertThat(crowd.words).isZero();
