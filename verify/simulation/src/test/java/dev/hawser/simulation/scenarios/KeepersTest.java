@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each group has three stores of its own, one in each of three zones. */
@@ -82,6 +83,20 @@ class KeepersTest {
         assertThat(operator.status().keepers()).hasSameSizeAs(first.keepers()).doesNotContainAnyElementsOf(dead);
         assertThat(commit("share1")).isGreaterThan(earlier);
         story.recoverAndJudge(client);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FULL", "FAILING_SYNC"})
+    void soAreThoseThatCannotWriteTheirDisks(SimulatedDisk.Ailment ailment) {
+        found(3, 3);
+        long earlier = commit("share0");
+        List<Integer> ailing = first.keepers().subList(1, 3);
+
+        ailing.forEach(id -> story.cluster.server(id).disk().setAilment(ailment));
+        story.passMillis(8_000);
+
+        assertThat(operator.status().keepers()).hasSize(3).doesNotContainAnyElementsOf(ailing);
+        assertThat(commit("share1")).isGreaterThan(earlier);
     }
 
     @ParameterizedTest
