@@ -25,7 +25,7 @@ So it would not remove the outage. An odd number of stores has no tie.
 
 **Partly fixed** by [a bounded number of keepers](../decisions/cluster/leaders-rounds.md). With more than twelve stores, any number of the others may be away, and dead keepers are replaced while every group has a leader (`KeepersTest`). Both expected failures remain, as four or six stores are all keepers. Four stores survive their large zone after `hawser keepers 3`, at the price that is described below.
 
-**For users.** With several groups, nothing commits while half of the time keepers are away, even in a group that has kept its majority. They are all stores, up to twelve.
+**For users.** With several groups, nothing commits while half of the time keepers are away, even in a group that has kept its majority. They are the stores that hold replicas, up to twelve, so two groups with three stores each stop together.
 
 **Review** of these arguments by another reader. That one half must stop holds, so the page cannot be closed. The reasons against breaking the tie hold only in part, and the case of four stores in three zones has a fix left to try.
 The set could leave out one store of the larger zone. It is then odd, survives as many lost stores as before, and also the loss of any zone. Majorities, the proof for a starting store and the formats stay as they are, so the second reason and most of the fourth do not apply.

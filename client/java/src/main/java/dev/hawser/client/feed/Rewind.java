@@ -15,6 +15,8 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.wire.ToProcess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,8 @@ public final class Rewind implements ShareScan.Sink {
     private final String pattern;
     private final Executor worker;
     private final Map<Integer, Rewound> byId = new TreeMap<>();
+
+    private final Set<String> listed = new TreeSet<>();
 
     /** The names of shares that may have existed at the moment, and of which there is no copy. */
     private final Set<String> deleted = new TreeSet<>();
@@ -52,18 +56,35 @@ public final class Rewind implements ShareScan.Sink {
                                 .formatted(time, present.latest()));
             }
             var rewind = new Rewind(feeds, Math.min(time, present.latest()), pattern, worker);
-            var scan = new ShareScan(feeds, present.shares(), rewind.time, rewind, worker);
             // The feed has a restore's writes, but what they found is not what the shares once held.
             return time >= present.latest()
-                    ? rewind.copy(scan)
-                    : feeds.startBy(time).thenCompose(start -> rewind.copy(scan));
+                    ? rewind.copy(present, false)
+                    : feeds.startBy(time).thenCompose(start -> rewind.copy(present, false));
         });
     }
 
-    private CompletableFuture<Snapshot> copy(ShareScan scan) {
+    /**
+     * Copies the shares that no earlier list had. Until every group has passed the moment, a new share can still get a commit before it.
+     *
+     * @param isLastList whether every group had passed the moment before this list was made
+     */
+    private CompletableFuture<Snapshot> copy(ToProcess.Present present, boolean isLastList) {
+        List<ListedShare> news = new ArrayList<>(present.shares());
+        news.removeIf(share -> !listed.add(share.name()));
+        if (isLastList && news.isEmpty()) {
+            return read(HistoryPosition.after(time), present.latest());
+        }
+        return scan(new ShareScan(feeds, news, time, this, worker))
+                .thenCompose(done -> feeds.present(pattern, 0))
+                .thenCompose(next -> isLastList
+                        ? read(HistoryPosition.after(time), next.latest())
+                        : copy(next, present.earliest() >= time));
+    }
+
+    private static CompletableFuture<Void> scan(ShareScan scan) {
         return scan.isDone()
-                ? feeds.present(pattern, 0).thenCompose(present -> read(HistoryPosition.after(time), present.latest()))
-                : scan.step().thenCompose(done -> copy(scan));
+                ? CompletableFuture.completedFuture(null)
+                : scan.step().thenCompose(done -> scan(scan));
     }
 
     @Override

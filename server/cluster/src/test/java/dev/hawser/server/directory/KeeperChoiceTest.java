@@ -2,6 +2,7 @@ package dev.hawser.server.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.wire.Versions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -10,8 +11,21 @@ import org.junit.jupiter.api.Test;
 
 class KeeperChoiceTest {
     @Test
-    void upToTwelveStoresAreAllKeepers() {
-        assertThat(keepersOf(layout(12, apart(2, 3)))).isEqualTo(upTo(12));
+    void upToTwelveStoresWithReplicasAreAllKeepers() {
+        assertThat(keepersOf(layout(12, apart(4, 3)))).isEqualTo(upTo(12));
+        assertThat(keepersOf(layout(12, apart(2, 3)))).isEqualTo(upTo(6));
+    }
+
+    @Test
+    void soAreSparesWhereAColdStartNeedsEveryOtherKeeper() {
+        assertThat(keepersOf(layout(5, List.of(upTo(3), upTo(3))))).isEqualTo(upTo(5));
+    }
+
+    @Test
+    void andUntilAllServersLeaveThemOut() {
+        Layout layout = layout(12, apart(2, 3));
+
+        assertThat(new KeeperChoice(layout, 11, store -> true).among(upTo(12))).isEqualTo(upTo(12));
     }
 
     @Test
@@ -42,7 +56,7 @@ class KeeperChoiceTest {
     void aGroupWithAStoreDownGivesWayAndDoesNotComeBack() {
         Layout layout = layout(15, apart(5, 3));
 
-        List<Integer> others = new KeeperChoice(layout, store -> store != 2).among(upTo(15));
+        List<Integer> others = new KeeperChoice(layout, Versions.CLUSTER.newest(), store -> store != 2).among(upTo(15));
 
         assertThat(others).isEqualTo(upTo(15).subList(3, 15));
         StoreSet changed = layout.storeSet().changingTo(upTo(15), others).settledAt(0);
@@ -50,7 +64,8 @@ class KeeperChoiceTest {
     }
 
     private static List<Integer> keepersOf(Layout layout) {
-        return new KeeperChoice(layout, store -> true).among(layout.storeSet().members());
+        return new KeeperChoice(layout, Versions.CLUSTER.newest(), store -> true)
+                .among(layout.storeSet().members());
     }
 
     private static Layout layout(int stores, List<List<Integer>> groups) {

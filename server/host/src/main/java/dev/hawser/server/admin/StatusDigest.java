@@ -137,13 +137,24 @@ final class StatusDigest {
                 && !stores.isChanging()
                 && (directory.releases().version() < Keepers.FIRST_VERSION
                         || stores.asked()
-                                .equals(new KeeperChoice(directory.layout(), up::contains).among(stores.members())))
+                                .equals(new KeeperChoice(
+                                                directory.layout(),
+                                                directory.releases().version(),
+                                                this::hasSoundDisk)
+                                        .among(stores.members())))
                 && stores.members().equals(directory.layout().nextStores(up::contains))
                 && directory.shares().moving().isEmpty()
                 && directory.colocations().membersIn(directory.shares()).noneMatch(directory::isStray)
                 && groups.stream().allMatch(SurveyedGroup::isSettled)
                 && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slowStores(), misfits))
                         .isEmpty();
+    }
+
+    private boolean hasSoundDisk(int server) {
+        Survey.Reply reply = replies.get(server);
+        return reply != null
+                && reply.report().diskFailure() == null
+                && !reply.report().diskHangs();
     }
 
     /** Servers may judge differently, and only the directory's leader moves leads. So its judgement counts, if it has told it. */

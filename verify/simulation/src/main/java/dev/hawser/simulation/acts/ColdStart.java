@@ -35,7 +35,8 @@ public final class ColdStart {
     public ColdStart(Dice dice, Timeline timeline, int groups, int spares) {
         this.dice = dice;
         timeline.note(() -> "act: a cold start of " + groups + " groups and " + spares + " spares");
-        cluster = new SimulatedCluster(Shape.plain(REPLICAS, REPLICAS * groups + spares, groups), dice.fork(), timeline);
+        cluster =
+                new SimulatedCluster(Shape.plain(REPLICAS, REPLICAS * groups + spares, groups), dice.fork(), timeline);
         stage = Stage.set(cluster, groups, dice.fork());
     }
 

@@ -106,8 +106,8 @@ public final class Succession {
             writers.add(cluster.connect(hotAndSlow));
         }
         isStorming = true;
-        writers.forEach(writer ->
-                keepRewriting(writer, writer.share(hotAndSlow.get(0)).counter("hot")));
+        writers.forEach(
+                writer -> keepRewriting(writer, writer.share(hotAndSlow.get(0)).counter("hot")));
         stage.timeline().runFor(Micros.ofMillis(500));
         isStorming = false;
         writers.forEach(writer -> writer.hawser().close());
@@ -144,7 +144,9 @@ public final class Succession {
         int id = await(actor.hawser().locateAsync(name)).id();
         await(actor.hawser().deleteAsync(name, id));
         deeds.add(new Deed(
-                "the deletion of " + name, true, commit -> commit.deletedShares().contains(name)));
+                "the deletion of " + name,
+                true,
+                commit -> commit.deletedShares().contains(name)));
         if (dice.chance(0.5)) {
             create(name);
             write(name);
