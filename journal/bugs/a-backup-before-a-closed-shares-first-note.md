@@ -20,6 +20,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **A session from before the switch.** A backup that had connected before the switch to version 11 heard of it only at its gateway's next tick, and until then no answer could say that a share is closed. A gateway now tells of the switch ahead of any answer (`SessionsTest.itHearsOfTheSwitchNoLaterThanWithItsNextAnswer`).
 
-**What is left.** By the code, a closed share that an operator writes with `--as-operator` before its first note is restored open, with only what the operator wrote. It has none of the import's data then. We have not tried this, and a cure would need the filler in the backup's format.
+**A share that an operator writes before its first note** was still restored open. Since format 6, a backup [says which shares are closed](../decisions/cli/closed-shares-in-backups.md), and such a share comes back closed (`ForgedNotesTest.aClosedShareThatHasAnOperatorsWriteAndNoNoteIsRestoredClosed`).
 
 **Test.** `ClosedSharesTest.aClosedShareThatHasNoNoteYetIsNotRestored`, `ContinuousBackupTest.noMomentHasAClosedShareBeforeItsFirstNote` and `ExactMomentsTest.aShareThatWasCreatedClosedAndHasBeenEmptiedIsKept`. The first replaces an expected failure, which demanded that the share come back closed.

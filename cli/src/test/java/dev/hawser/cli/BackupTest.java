@@ -979,6 +979,35 @@ class BackupTest {
     }
 
     /** Returns a client that names each of its methods to the listener before it runs it. */
+    @Test
+    void aRestoredLeaseRunsOutOnlyOnceTheClusterIsOpenSoThatConsumersLearnOfItsEnd() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            Hawser hawser = cluster.connect();
+            var lease = hawser.lease(hawser.create("quay").map("cranes", String.class), "QC1", Duration.ofSeconds(2));
+            hawser.run(tx -> lease.acquire(tx, "console-7"));
+            hawser("backup", "-c", cluster.addresses(), file).succeeded();
+        }
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            Hawser client = restored.connect();
+            Restorer.restore(file, () -> (Hawser) Proxy.newProxyInstance(
+                    Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {
+                        if (Arrays.toString(arguments).contains("finish-restore")) {
+                            // This stands for a large backup, and outlasts the lease and its grace.
+                            Thread.sleep(14_000);
+                        }
+                        return method.invoke(client, arguments);
+                    }));
+
+            Hawser hawser = restored.connect();
+            var cranes = hawser.open("quay").map("cranes", String.class);
+            while (hawser.<Integer>transact(cranes::size) > 0) {
+                Thread.sleep(100);
+            }
+            assertThat(hawser("history", "-c", restored.addresses(), "quay").succeeded())
+                    .contains("lease ended", "QC1");
+        }
+    }
+
     private static Hawser spying(Hawser client, Consumer<String> beforeCall) {
         return (Hawser) Proxy.newProxyInstance(
                 Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupFile implements Closeable {
     static final int MAGIC = 0x4857424B;
-    static final int FORMAT = 5;
+    static final int FORMAT = 6;
     private static final int BLOCK_BYTES = 256 << 10;
 
     private final Path path;

@@ -166,11 +166,13 @@ record BackupFolder(Path path) {
         var latest = new AtomicReference<>(
                 new Latest(manifest.revocations(), manifest.consumers(), manifest.colocations(), manifest.quotas()));
         readLogs(base, next -> {
+            // Release 0.6.0 logged empty lists while it was catching up, and so had not read the directory.
+            boolean isRead = next.listsIndexes();
             latest.updateAndGet(before -> new Latest(
                     Objects.requireNonNullElse(next.revocations(), before.revocations),
                     Objects.requireNonNullElse(next.consumers(), before.consumers),
-                    Objects.requireNonNullElse(next.colocations(), before.colocations),
-                    Objects.requireNonNullElse(next.quotas(), before.quotas)));
+                    Objects.requireNonNullElse(isRead ? next.colocations() : null, before.colocations),
+                    Objects.requireNonNullElse(isRead ? next.quotas() : null, before.quotas)));
             return true;
         });
         return Objects.requireNonNull(latest.get());

@@ -29,6 +29,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Takes copies of one moment, which need no memory for the data. */
 public final class Copies {
@@ -88,6 +89,7 @@ public final class Copies {
                 consumersIn(hawser),
                 colocationsIn(hawser),
                 quotasIn(hawser),
+                Closures.at(copy.moment()),
                 path);
     }
 
@@ -102,6 +104,7 @@ public final class Copies {
             List<ConsumerEntry> consumers,
             Colocations colocations,
             Quotas quotas,
+            Closures closures,
             Path path)
             throws IOException {
         List<ListedShare> shares = spool.shares();
@@ -123,7 +126,11 @@ public final class Copies {
                 witness,
                 consumers,
                 colocations,
-                quotas);
+                quotas,
+                IntStream.range(0, shares.size())
+                        .filter(share -> closures.isClosed(shares.get(share), spool))
+                        .boxed()
+                        .toList());
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.cli.backup;
 import dev.hawser.Hawser;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Snapshot;
+import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawSnapshot;
@@ -27,8 +28,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +60,8 @@ public final class Cut {
             Revocations revocations,
             List<ConsumerEntry> consumers,
             Colocations colocations,
-            Quotas quotas) {
+            Quotas quotas,
+            Predicate<ShareCopy> isClosed) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -71,7 +75,11 @@ public final class Cut {
                 revocations,
                 consumers,
                 colocations,
-                quotas);
+                quotas,
+                IntStream.range(0, copies.size())
+                        .filter(share -> isClosed.test(copies.get(share)))
+                        .boxed()
+                        .toList());
     }
 
     /**
@@ -162,10 +170,11 @@ public final class Cut {
                 obstacle = IndexWatch.OBSTACLE;
                 LockSupport.parkNanos(DOUBT_POLL.toNanos());
             } else {
-                // Only its first commit notes that a share is closed, so until then it is left out.
+                Predicate<ShareCopy> wasClosed =
+                        copy -> foundClosed.contains(ListedShare.qualifiedName(copy.name(), copy.generation()));
+                // Only its first commit notes a closed share's filler, so until then it is left out.
                 List<ShareCopy> kept = copies.stream()
-                        .filter(copy -> copy.pages().size() > 0
-                                || !foundClosed.contains(ListedShare.qualifiedName(copy.name(), copy.generation())))
+                        .filter(copy -> copy.pages().size() > 0 || !wasClosed.test(copy))
                         .toList();
                 return new Cut(
                         history,
@@ -175,7 +184,10 @@ public final class Cut {
                         Copies.revocationsIn(hawser),
                         consumers,
                         Copies.colocationsIn(hawser),
-                        Copies.quotasIn(hawser));
+                        Copies.quotasIn(hawser),
+                        copy -> wasClosed.test(copy)
+                                && Closures.isStillClosed(
+                                        LoadNote.allIn(copy.pages()).values()));
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

@@ -4,6 +4,7 @@ import dev.hawser.cli.common.Futures;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.history.ConsumerEntry;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.Chronicle;
@@ -17,24 +18,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to the increments what the history lacks: the directory's indexes, revocations, colocations, quotas and chronicle, and the consumers. */
+/** Adds to the increments what the history lacks: the directory's indexes, revocations, colocations, quotas, closed shares and chronicle, and the consumers. */
 final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
 
     private static final long CONSUMERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Something that is logged when it changes. Nothing is logged until it has been read, which is once the backup has caught up. */
+    private static final class Logged<T> {
+        @Nullable
+        T value;
+
+        private @Nullable T logged;
+
+        void beginLog() {
+            logged = null;
+        }
+
+        @Nullable
+        T takeChange() {
+            T before = logged;
+            logged = value;
+            return Objects.equals(value, before) ? null : value;
+        }
+    }
+
     private final HawserClient hawser;
     private final BackupConsumer own;
     private long version;
     private List<IndexDefinition> indexes = List.of();
-    private @Nullable Revocations revocations;
-    private Colocations colocations = Colocations.NONE;
-    private @Nullable Colocations loggedColocations;
-    private Quotas quotas = Quotas.NONE;
-    private @Nullable Quotas loggedQuotas;
+    private final Logged<Revocations> revocations = new Logged<>();
+    private final Logged<Colocations> colocations = new Logged<>();
+    private final Logged<Quotas> quotas = new Logged<>();
+    private final Logged<Closures.Listing> closures = new Logged<>();
     private long loggedVersion;
-    private @Nullable Revocations loggedRevocations;
     private long chronicledThrough;
     private @Nullable CompletableFuture<Chronicle> asked;
     private @Nullable List<ConsumerEntry> consumers;
@@ -50,21 +68,24 @@ final class DirectoryWatch {
     /** Has the next increment say everything again. It needs no directory for what it has already read. */
     void beginLog() {
         loggedVersion = 0;
-        loggedRevocations = null;
-        loggedColocations = null;
-        loggedQuotas = null;
+        List.of(revocations, colocations, quotas, closures).forEach(Logged::beginLog);
         chronicledThrough = 0;
         asked = null;
         consumers = null;
+    }
+
+    /** Takes an answer with all shares, whose time the next increment reaches. */
+    void onListed(ToProcess.Present present) {
+        closures.value = Closures.Listing.of(present);
     }
 
     /** Takes an increment, and the version of the directory as of its end. */
     LoggedIncrement complete(Increment increment, long reachedVersion) {
         if (reachedVersion != version) {
             indexes = Copies.indexesIn(hawser);
-            revocations = Copies.revocationsIn(hawser);
-            colocations = Copies.colocationsIn(hawser);
-            quotas = Copies.quotasIn(hawser);
+            revocations.value = Copies.revocationsIn(hawser);
+            colocations.value = Copies.colocationsIn(hawser);
+            quotas.value = Copies.quotasIn(hawser);
             version = reachedVersion;
         }
         boolean hasChanged = version != loggedVersion;
@@ -75,29 +96,12 @@ final class DirectoryWatch {
                 increment,
                 hasChanged,
                 hasChanged ? indexes : List.of(),
-                changedRevocations(),
+                revocations.takeChange(),
                 isChronicleDue ? nextChronicle() : Chronicle.NONE,
-                changedColocations(),
-                changedQuotas(),
+                colocations.takeChange(),
+                quotas.takeChange(),
+                closures.takeChange(),
                 changedConsumers());
-    }
-
-    private @Nullable Revocations changedRevocations() {
-        Revocations before = loggedRevocations;
-        loggedRevocations = revocations;
-        return Objects.equals(revocations, before) ? null : revocations;
-    }
-
-    private @Nullable Colocations changedColocations() {
-        Colocations before = loggedColocations;
-        loggedColocations = colocations;
-        return colocations.equals(before) ? null : colocations;
-    }
-
-    private @Nullable Quotas changedQuotas() {
-        Quotas before = loggedQuotas;
-        loggedQuotas = quotas;
-        return quotas.equals(before) ? null : quotas;
     }
 
     /** It waits for nothing, and so goes by the last answer that has come. */

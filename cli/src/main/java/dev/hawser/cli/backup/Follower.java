@@ -215,6 +215,7 @@ final class Follower implements AutoCloseable {
         long bytes = 0;
         directory.beginLog();
         for (Increment next = first; ; next = Futures.await(reader.next())) {
+            reader.reachedList().ifPresent(directory::onListed);
             bytes += log.write(directory.complete(next, reader.reachedVersion())::write);
             boolean isOver = bytes >= LOG_BYTES
                     || System.nanoTime() - startNanos >= baseInterval().toNanos();

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Works out which indexes and unwritten shares there were at a moment, of which the commits say nothing.
+ * Works out which indexes, unwritten shares and closed shares there were at a moment, of which the commits say nothing.
  *
  * <p>A log has two sources. The backup <em>lists</em> them whenever it has caught up, which is complete but has no exact time. And it copies the
  * directory's {@link Chronicle}, which is exact but may have holes, and is missing before format 4. So this takes the last list before the
@@ -34,6 +34,8 @@ final class Inventory {
     private final RestorePoint moment;
     private final long baseTime;
     private final Set<Integer> baseIds;
+
+    private final Closures closures = new Closures();
 
     private Dating listedAt;
     private List<IndexDefinition> indexesBefore;
@@ -61,6 +63,12 @@ final class Inventory {
         listedAt = new Dating(baseTime, Micros.ofMillis(base.takenAt().toEpochMilli()));
         indexesBefore = base.indexes();
         indexesAfter = indexesBefore;
+        if (base.closed() != null) {
+            Set<Integer> closed = Set.copyOf(base.closed());
+            for (int share = 0; share < base.ids().size(); share++) {
+                closures.takeIfUnknown(base.ids().get(share), closed.contains(share));
+            }
+        }
     }
 
     /** Takes the next record after the base, and tells whether later ones may matter. */
@@ -83,6 +91,9 @@ final class Inventory {
         if (time <= moment.time()) {
             indexesBefore = indexesAfter;
             listedAt = isListed ? date : listedAt;
+            if (logged.closures() != null) {
+                closures.take(logged.closures());
+            }
             return;
         }
         increment.shares().forEach(share -> sharesAfter.put(share.id(), share));
@@ -120,6 +131,16 @@ final class Inventory {
             }
         }
         return List.copyOf(byName.values());
+    }
+
+    /** Of a share that has not been listed, the chronicle tells whether it was created closed. */
+    Closures closures() {
+        Map<Integer, Event> deletions = eventsByShare(false);
+        eventsByShare(true).forEach((id, creation) -> {
+            Event deletion = deletions.get(id);
+            closures.takeIfUnknown(id, deletion != null && deletion.at().equals(creation.at()));
+        });
+        return closures;
     }
 
     /** Adds and removes unwritten shares in a spool that has taken the increments up to the moment. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param chronicle the next part of the directory's, which may begin and end at other times than the increment
  * @param colocations all that there are from here on, or null if they have not changed
  * @param quotas likewise
+ * @param closures the latest listing as of the increment's end, or null if there is no new one
  * @param consumers all that there are from here on, or null if they have not changed
  */
 record LoggedIncrement(
@@ -30,9 +31,11 @@ record LoggedIncrement(
         Chronicle chronicle,
         @Nullable Colocations colocations,
         @Nullable Quotas quotas,
+        Closures.@Nullable Listing closures,
         @Nullable List<ConsumerEntry> consumers) {
     private static final int HAS_COLOCATIONS = 1;
     private static final int HAS_QUOTAS = 2;
+    private static final int HAS_CLOSURES = 4;
 
     void write(ByteWriter out) {
         increment.write(out);
@@ -43,12 +46,17 @@ record LoggedIncrement(
             revocations.write(out);
         }
         chronicle.write(out);
-        out.writeByte((colocations == null ? 0 : HAS_COLOCATIONS) | (quotas == null ? 0 : HAS_QUOTAS));
+        out.writeByte((colocations == null ? 0 : HAS_COLOCATIONS)
+                | (quotas == null ? 0 : HAS_QUOTAS)
+                | (closures == null ? 0 : HAS_CLOSURES));
         if (colocations != null) {
             colocations.write(out);
         }
         if (quotas != null) {
             quotas.write(out);
+        }
+        if (closures != null) {
+            closures.write(out);
         }
         if (consumers != null) {
             out.writeList(consumers, ConsumerEntry::write);
@@ -65,6 +73,7 @@ record LoggedIncrement(
                 format >= 4 ? Chronicle.read(in) : Chronicle.NONE,
                 ((parts = format >= 5 ? in.readByte() : 0) & HAS_COLOCATIONS) != 0 ? Colocations.read(in) : null,
                 (parts & HAS_QUOTAS) != 0 ? Quotas.read(in) : null,
+                (parts & HAS_CLOSURES) != 0 ? Closures.Listing.read(in) : null,
                 format >= 4 && in.hasMore() ? in.readList(ConsumerEntry::read) : null);
     }
 }

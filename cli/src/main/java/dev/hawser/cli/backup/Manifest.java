@@ -11,6 +11,8 @@ import dev.hawser.server.directory.Revocations;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a backup says of itself.
@@ -24,6 +26,7 @@ import java.util.List;
  * @param witness a position at or after its time that names a commit. A cluster that was rolled back uses its times again, so only one that
  *     has this position may continue the backup. An older backup's names nothing
  * @param consumers a restored cluster has these, to tell them that their history is gone
+ * @param closed the positions of the shares that an import or a restore had closed. It is null before format 6, where only their notes tell
  */
 public record Manifest(
         long id,
@@ -39,7 +42,8 @@ public record Manifest(
         HistoryPosition witness,
         List<ConsumerEntry> consumers,
         Colocations colocations,
-        Quotas quotas) {
+        Quotas quotas,
+        @Nullable List<Integer> closed) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -53,7 +57,8 @@ public record Manifest(
             Revocations revocations,
             List<ConsumerEntry> consumers,
             Colocations colocations,
-            Quotas quotas) {
+            Quotas quotas,
+            @Nullable List<Integer> closed) {
         this(
                 id,
                 time,
@@ -68,7 +73,8 @@ public record Manifest(
                 HistoryPosition.START,
                 consumers,
                 colocations,
-                quotas);
+                quotas,
+                closed);
     }
 
     void write(ByteWriter out) {
@@ -86,6 +92,7 @@ public record Manifest(
         out.writeList(consumers, ConsumerEntry::write);
         colocations.write(out);
         quotas.write(out);
+        out.writeInts(Objects.requireNonNull(closed));
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -111,7 +118,8 @@ public record Manifest(
                         Revocations.NONE,
                         List.of(),
                         Colocations.NONE,
-                        Quotas.NONE)
+                        Quotas.NONE,
+                        null)
                 : new Manifest(
                         id,
                         time,
@@ -126,6 +134,7 @@ public record Manifest(
                         in.hasMore() ? HistoryPosition.read(in) : HistoryPosition.START,
                         in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(),
                         format < 5 ? Colocations.NONE : Colocations.read(in),
-                        format >= 5 && in.hasMore() ? Quotas.read(in) : Quotas.NONE);
+                        format >= 5 && in.hasMore() ? Quotas.read(in) : Quotas.NONE,
+                        format < 6 ? null : in.readList(ByteReader::readInt));
     }
 }

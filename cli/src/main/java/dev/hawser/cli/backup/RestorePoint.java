@@ -230,6 +230,7 @@ record RestorePoint(BackupFolder folder, int base, long time, Instant timeOfDay,
                     latest.consumers(),
                     latest.colocations(),
                     latest.quotas(),
+                    inventory.closures(),
                     path);
         }
     }

@@ -8,6 +8,7 @@ import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.cli.transfer.Batches;
+import dev.hawser.cli.transfer.Filling;
 import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -120,6 +122,13 @@ public final class Restorer {
                     }
                 }
             }
+        }
+        if (manifest.closed() != null) {
+            long[] noted = fillers.clone();
+            Arrays.fill(fillers, 0);
+            // An operator may have written a share before its filler did.
+            manifest.closed()
+                    .forEach(share -> fillers[share] = noted[share] != 0 ? noted[share] : Filling.BY_A_RESTORE);
         }
         return sizes;
     }

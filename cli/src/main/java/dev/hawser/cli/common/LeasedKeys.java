@@ -31,7 +31,8 @@ public final class LeasedKeys {
             keys.add(key);
         }
         LeaseNote note = LeaseNote.KEYS.contains(key) ? LeaseNote.in(key, object) : null;
-        if (note != null && key.equals(LeaseNote.keyFor(note.entry()))) {
+        // A lease on a seal would bring that back, and stop the writes that follow.
+        if (note != null && key.equals(LeaseNote.keyFor(note.entry())) && !LeaseNote.KEYS.contains(note.entry())) {
             keys.add(key);
             keys.add(note.entry());
             ttlMillisByEntry.put(note.entry(), note.ttlMillis());

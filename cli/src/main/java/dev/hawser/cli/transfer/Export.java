@@ -2,6 +2,7 @@ package dev.hawser.cli.transfer;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.hawser.Hawser;
+import dev.hawser.cli.backup.Closures;
 import dev.hawser.cli.backup.Copies;
 import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.client.backup.RollingCopy;
@@ -50,9 +51,10 @@ final class Export {
             if (shares.isEmpty()) {
                 throw new IllegalArgumentException("No share matches '" + wanted + "'. 'hawser get' lists them.");
             }
+            Closures closures = Closures.at(copy.moment());
             for (ListedShare share : shares) {
-                if (LoadNote.allIn(spool, share).stream()
-                        .anyMatch(note -> note.isBeingFilled() || (note.filler() != 0 && !isOperator))) {
+                if (closures.isClosed(share, spool)
+                        && (!isOperator || LoadNote.allIn(spool, share).stream().anyMatch(LoadNote::isBeingFilled))) {
                     throw new IllegalStateException(
                             "The share '%s' was closed by an import or a restore at the export's moment. Export it once it is open."
                                     .formatted(share.name()));

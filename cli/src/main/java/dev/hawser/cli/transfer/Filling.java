@@ -66,17 +66,33 @@ public final class Filling {
         createWithNotes(List.copyOf(ids.keySet()), (name, writer) -> {
             String id = idIn(name);
             Set<String> present = LoadNote.readAll(writer).keySet();
+            requireNoOtherRestore(name, present);
             if (present.contains(id)) {
                 return;
-            } else if (present.equals(Set.of(PLACEHOLDER))) {
-                LoadNote.delete(writer, PLACEHOLDER);
             } else if (!present.isEmpty()) {
-                throw new IllegalStateException(
-                        "The share '%s' is closed, and holds another restore. Give another name with --as, or run 'hawser discard' on it."
-                                .formatted(name));
+                LoadNote.delete(writer, PLACEHOLDER);
             }
             begun.write(writer, id);
         });
+    }
+
+    /** Makes the check of {@link #begin}, and writes nothing. The shares must exist. */
+    public void requireNoOtherRestore() {
+        Batches.withNotes(
+                hawser,
+                List.copyOf(ids.keySet()),
+                shares -> shares.forEach(share -> requireNoOtherRestore(
+                        share.name(),
+                        LoadNote.allIn(Batches.heldIn(hawser, share.name())).keySet())));
+    }
+
+    private void requireNoOtherRestore(String name, Set<String> present) {
+        if (!present.contains(idIn(name)) && !Set.of(PLACEHOLDER).containsAll(present)) {
+            throw new IllegalStateException(
+                    ("The share '%s' is closed, and holds another restore, or one whose references lead elsewhere."
+                                    + " Give another name with --as, or run 'hawser discard' on it.")
+                            .formatted(name));
+        }
     }
 
     /** Creates shares that are only referred to, and that a later restore may fill. */

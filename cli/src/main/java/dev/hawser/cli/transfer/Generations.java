@@ -74,7 +74,7 @@ public final class Generations {
     }
 
     /** Creates those that are missing. */
-    void createClosed(List<String> names) {
+    public void createClosed(List<String> names) {
         List<String> missing = names.stream().filter(name -> !exists(name)).toList();
         if (missing.isEmpty()) {
             return;

@@ -59,7 +59,8 @@ class BackupFileTest {
                     Revocations.NONE,
                     List.of(),
                     Colocations.NONE,
-                    Quotas.NONE)::write);
+                    Quotas.NONE,
+                    List.of())::write);
             for (Block block : blocks) {
                 out.write(block::write);
             }

@@ -10,7 +10,12 @@ import dev.hawser.client.backup.Increment;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Chronicle;
+import dev.hawser.server.directory.Colocation;
+import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.directory.Quota;
+import dev.hawser.server.directory.Quotas;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,6 +84,43 @@ class FollowerTest {
             assertThat(first.revocations()).isNotNull();
             assertThat(watch.complete(increment, 7).listsIndexes()).isFalse();
         }
+    }
+
+    @Test
+    void aBackupThatIsCatchingUpLogsNothingThatItHasNotRead() throws IOException {
+        try (var cluster = TestCluster.start(1)) {
+            var hawser = (HawserClient) cluster.connect();
+            var watch = new DirectoryWatch(hawser, new BackupConsumer(hawser.feeds(), folder));
+            watch.beginLog();
+
+            LoggedIncrement first = watch.complete(MadeUpFolder.commit(1, 1).increment(), 0);
+
+            assertThat(first.colocations()).isNull();
+            assertThat(first.quotas()).isNull();
+            assertThat(first.revocations()).isNull();
+        }
+    }
+
+    @Test
+    void theEmptyListsThatTheLastReleaseLoggedWhileCatchingUpEraseNothing() throws IOException {
+        var colocations = new Colocations(List.of(new Colocation("port", List.of("yard/*"), 0)));
+        var quotas = new Quotas(List.of(new Quota("yard/*", false, 1 << 20, 0, 0, 0)));
+        var files = new MadeUpFolder(folder);
+        files.addBase(1, 10, 10);
+        Increment caughtUp = MadeUpFolder.caughtUp(11).increment();
+        files.addLog(
+                1,
+                10,
+                new LoggedIncrement(caughtUp, true, List.of(), null, Chronicle.NONE, colocations, quotas, null, null));
+        Increment behind = MadeUpFolder.commit(12, 12).increment();
+        files.addLog(
+                2,
+                11,
+                new LoggedIncrement(
+                        behind, false, List.of(), null, Chronicle.NONE, Colocations.NONE, Quotas.NONE, null, null));
+
+        assertThat(folder.latest().colocations()).isEqualTo(colocations);
+        assertThat(folder.latest().quotas()).isEqualTo(quotas);
     }
 
     private void followUntil(String report, TestCluster cluster) {

@@ -48,6 +48,7 @@ record MadeUpFolder(BackupFolder files) {
                     List.of(),
                     Colocations.NONE,
                     Quotas.NONE,
+                    new Closures(),
                     files.base(number));
         }
     }
@@ -71,7 +72,7 @@ record MadeUpFolder(BackupFolder files) {
         HistoryRecord.finish(records, 0);
         var increment = new Increment(
                 HistoryPosition.after(Micros.ofSeconds(time)), 0, List.of(), false, List.of(), records.toSlice());
-        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null);
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null, null);
     }
 
     /** Returns a commit that a consumer is shown. */
@@ -84,7 +85,7 @@ record MadeUpFolder(BackupFolder files) {
         HistoryRecord.finish(records, 0);
         var increment = new Increment(
                 HistoryPosition.after(micros), micros, List.of(YARD), false, List.of(), records.toSlice());
-        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null);
+        return new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null, null);
     }
 
     static LoggedIncrement caughtUp(long time) {
@@ -96,7 +97,7 @@ record MadeUpFolder(BackupFolder files) {
         long micros = Micros.ofSeconds(time);
         var increment =
                 new Increment(HistoryPosition.after(micros), micros, shares, true, List.of(), Slice.of(new byte[0]));
-        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null, null, null);
+        return new LoggedIncrement(increment, true, indexes, Revocations.NONE, chronicle, null, null, null, null);
     }
 
     RestorePoint at(long timeOfDay) throws IOException {

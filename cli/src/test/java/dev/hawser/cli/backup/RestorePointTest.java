@@ -60,6 +60,7 @@ class RestorePointTest {
                     List.of(),
                     Colocations.NONE,
                     Quotas.NONE,
+                    new Closures(),
                     folder.base(1));
         }
         // The backup goes on until the slowest clock has passed the last moment that is restored.
@@ -79,7 +80,7 @@ class RestorePointTest {
                     records.toSlice());
             try (RecordWriter log = folder.beginLog(commit, HISTORY, HistoryPosition.after(timeOf(commit - 1)))) {
                 log.write(
-                        new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null)
+                        new LoggedIncrement(increment, false, List.of(), null, Chronicle.NONE, null, null, null, null)
                                 ::write);
                 log.sync();
             }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ public final class IncrementReader {
     private long reachedVersion;
     private long caughtUpAt;
     private @Nullable Set<Integer> listed;
+    private ToProcess.@Nullable Present reachedList;
 
     public IncrementReader(Feeds feeds, String pattern, HistoryPosition after) {
         this.feeds = feeds;
@@ -48,6 +50,11 @@ public final class IncrementReader {
     /** Returns the version of the directory as of the last increment, or 0 if that is not yet known. */
     public long reachedVersion() {
         return reachedVersion;
+    }
+
+    /** Returns the last answer with a list of shares whose time the last increment has reached, unless an earlier one had. */
+    public Optional<ToProcess.Present> reachedList() {
+        return Optional.ofNullable(reachedList);
     }
 
     /** It may be called again once its future has completed, also if that has failed. */
@@ -70,13 +77,14 @@ public final class IncrementReader {
     private Increment take(HistoryPage page) {
         position = page.through();
         long wholeAtMicros = 0;
-        List<ListedShare> list = null;
+        reachedList = null;
         while (!ahead.isEmpty() && ahead.element().present.latest() <= position.wholeTime()) {
             Answered reached = ahead.remove();
             wholeAtMicros = reached.askedAtMicros;
             reachedVersion = reached.present.version();
-            list = reached.hasList ? reached.present.openShares() : list;
+            reachedList = reached.hasList ? reached.present : reachedList;
         }
+        List<ListedShare> list = reachedList == null ? null : reachedList.openShares();
         List<ListedShare> shares = new ArrayList<>(page.shares());
         Set<Integer> gone = new TreeSet<>();
         boolean listsAll = list != null && listed == null;

@@ -333,6 +333,7 @@ public final class Lane {
         showProcessesTheWayOut();
         paths.leaseHolders()
                 .setListening(services.reception().whyClosed() == null
+                        && !services.catalog().awaitsRestore()
                         && services.authenticator().canAcceptAnyToken()
                         && !lacksMajority());
         if (services.reception().isDraining()) {
