@@ -88,9 +88,14 @@ class VersionsTest {
     private final ShareWriter share = shareWith(ObjectMapper.of(NewBox.class).encode(STORED));
 
     @Test
-    void puttingWhatWasReadSendsNothing() {
+    void puttingWhatWasReadWritesTheSameBytes() {
         old.put(share, KEY, read());
-        assertThat(share.toPart(1).writes()).isEmpty();
+        assertThat(share.toPart(1).writes())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        Change.Put.class,
+                        put -> assertThat(put.object())
+                                .isEqualTo(ObjectMapper.of(NewBox.class).encode(STORED)));
     }
 
     @Test
