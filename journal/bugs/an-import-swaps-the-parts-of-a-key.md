@@ -10,6 +10,8 @@ Reports: 61. Harm: wrong answer. State: fixed.
 
 **Fix.** `KeyOrders` holds the columns of a table or of JSON records, and an export's note, to the share's note, by Java's rule and whatever the case of the letters. A note that differs only by a renamed part is no conflict.
 
-**Cost.** An import with a tuple as its key opens the shares that exist once more. It leaves no note itself, so a map that no Java program has written is not checked.
+**Cost.** An import with a tuple as its key opens the shares that exist once more.
+
+**Later.** The import left no note itself, so a map that no Java program had written was not checked. It now writes the note with the entries, and spells the columns as Java's components, so `Row No` is `rowNo`. A note guards only the components whose names it has, as after a renaming. So a program whose components have other names than the columns is not guarded against a reordering of its own.
 
 **Test.** `ImportedKeyOrderTest`.

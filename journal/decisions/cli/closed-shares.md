@@ -33,6 +33,8 @@ The share also has a note in `$imports`, since a backup is cut in the history an
 
 ## Shares that are in use
 
+[A later decision](imports-beside-writers.md) has narrowed what steps may do, and replaced the second rule under "Running again".
+
 My first idea was to close those too. It is not safe: a gateway that follows the group but is cut off from the directory would stream the half. It would also let any writer stop a live yard, and a session whose hello names a closed share loses all its other shares with it.
 
 So they get one commit, of up to 32 MB or about 120,000 entries. Only differences count, so an edited export of a large share usually fits. More is refused. `--in-steps` remains, as otherwise nobody could add a large map to a share. Its commits follow one another, and each moves a cursor in the note. I dropped a note for each of many parallel transactions: an entry that was equal in the first run has no transaction, and would have been revived.

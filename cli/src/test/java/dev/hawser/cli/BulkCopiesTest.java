@@ -106,7 +106,7 @@ class BulkCopiesTest {
         run("backup", backup).succeeded();
         hawser.run(tx -> cranes.delete(tx, "c1"));
 
-        run("import", lines).succeeded();
+        run("import", lines, "--add").succeeded();
         hawser.open("fenced");
         assertThat(former.isHeld(hawser.snapshot())).isFalse();
         assertThat(cranes.get(hawser.snapshot(), "c1")).isEqualTo("Ann");
@@ -455,7 +455,7 @@ class BulkCopiesTest {
                     """);
 
             restoreAndReopen(other.address(needed), backup, "--shares", "lone");
-            hawser("import", "-c", other.address(needed), lines).succeeded();
+            hawser("import", "-c", other.address(needed), lines, "--add").succeeded();
         }
     }
 

@@ -218,21 +218,50 @@ class ClosedSharesTest {
         });
 
         Files.writeString(table, "share,key,box\nyard,A1,MSKU1\nyard,A2,MSKU4\n");
-        assertThat(run("import", table, "--overwrite").failed()).contains("slots/A1", "--again");
+        assertThat(run("import", table, "--overwrite").failed()).contains("slots/A1", "--add");
         Files.writeString(table, "share,key,box\nyard,C1,MSKU5\n");
-        run("import", table).succeeded();
+        run("import", table, "--add").succeeded();
 
         assertThat(hawser.<List<Slot>>transact(tx -> List.copyOf(slots.values(tx))))
                 .map(Slot::box)
                 .containsExactly("MSKU3", "MSKU1", "MSKU5");
         Files.writeString(table, "share,key,box\nyard,C1,MSKU5\nother,C2,MSKU6\n");
-        assertThat(run("import", table).failed()).contains("the share other");
+        assertThat(run("import", table).failed()).contains("the share 'other'");
         run("import", table, "--again").succeeded();
     }
 
     @Test
+    void anOldExportPutsNoMovedBoxBack() throws Exception {
+        SharedMap<String, Slot> slots = hawser.create("yard").map("slots", Slot.class);
+        hawser.run(tx -> slots.put(tx, "A1", new Slot("MSKU1")));
+        Files.writeString(lines, run("export", "yard").succeeded());
+        hawser.run(tx -> {
+            slots.delete(tx, "A1");
+            slots.put(tx, "B1", new Slot("MSKU1"));
+        });
+
+        assertThat(run("import", lines).failed()).contains("slots/A1", "--add");
+
+        assertThat(hawser.transact(slots::keys)).containsExactly("B1");
+    }
+
+    @Test
+    void aGrownFileRevivesNoOrderThoughAllWereDone() throws Exception {
+        Path table = Files.writeString(lines.resolveSibling("slots.csv"), "share,key,box\nyard,A1,MSKU1\n");
+        run("import", table).succeeded();
+        SharedMap<String, Slot> slots = hawser.open("yard").map("slots", Slot.class);
+        hawser.run(tx -> slots.delete(tx, "A1"));
+
+        assertThat(run("import", table, "--add").failed()).contains("imported before");
+        Files.writeString(table, "share,key,box\nyard,A1,MSKU1\nyard,A2,MSKU2\n");
+        assertThat(run("import", table).failed()).contains("slots/A1", "--add");
+
+        assertThat(hawser.transact(slots::keys)).isEmpty();
+    }
+
+    @Test
     void changesToAShareInUseThatNoCommitHoldsAreRefusedUnlessStepsAreAllowed() throws Exception {
-        int rows = 130_000;
+        int rows = 260_000;
         SharedMap<String, Integer> slots = hawser.create("yard").map("slots", Integer.class);
         Files.write(
                 lines,
@@ -240,10 +269,10 @@ class ClosedSharesTest {
                         .mapToObj("{\"share\":\"yard\",\"collection\":\"slots\",\"key\":\"%d\",\"value\":1}"::formatted)
                         .toList());
 
-        assertThat(run("import", lines).failed()).contains("--in-steps");
+        assertThat(run("import", lines, "--add").failed()).contains("--in-steps");
         assertThat(hawser.<Integer>transact(slots::size)).isZero();
 
-        run("import", lines, "--in-steps").succeeded();
+        run("import", lines, "--add", "--in-steps").succeeded();
         assertThat(hawser.<Integer>transact(slots::size)).isEqualTo(rows);
     }
 

@@ -167,8 +167,8 @@ class ImportExportTest {
                 {"share":"typed","collection":"slots","key":8,"value":"MSKU2"}
                 """);
 
-        assertThat(load().failed()).contains("holds STRING keys", "slots/7");
-        assertThat(load("--overwrite").failed()).contains("slots/7");
+        assertThat(load("--add").failed()).contains("holds STRING keys", "slots/7");
+        assertThat(load("--add", "--overwrite").failed()).contains("slots/7");
         assertThat(hawser.<Integer>transact(share.map("cranes", Integer.class)::size))
                 .isZero();
     }
@@ -233,7 +233,7 @@ class ImportExportTest {
 
         assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
                 .hasLineCount(1);
-        load("--share", share, "--type", "x=" + type).succeeded();
+        load("--share", share, "--type", "x=" + type, "--add").succeeded();
     }
 
     @Test
@@ -255,7 +255,7 @@ class ImportExportTest {
         loadRow(share, "a,A.100").succeeded();
         Files.writeString(file, "key;x;kg\n" + key + ";1.200;2,125");
 
-        load("--share", share, "--decimal-mark", ",", option).succeeded();
+        load("--share", share, "--decimal-mark", ",", option, "--add").succeeded();
 
         assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
                 .contains("\"x\":\"1.200\"", "\"kg\":2.125");
@@ -284,8 +284,8 @@ class ImportExportTest {
         assertThat(load("--share", "tuples", "--key", "row,tier").failed()).contains("--type 'row=number'");
 
         assertThat(hawser("export", "-c", CLUSTER.addresses(), "tuples").succeeded())
-                .hasLineCount(1)
-                .contains("[1,2]");
+                .hasLineCount(2)
+                .contains("$keys", "[1,2]");
     }
 
     @Test
@@ -297,7 +297,8 @@ class ImportExportTest {
         Files.writeString(file, "row,tier,box\nA,3,B");
 
         assertThat(load("--share", "parts", "--key", "row,tier").failed()).contains("--type 'tier=number'");
-        load("--share", "parts", "--key", "row,tier", "--type", "tier=number").succeeded();
+        load("--share", "parts", "--key", "row,tier", "--type", "tier=number", "--add")
+                .succeeded();
     }
 
     @Test

@@ -2,8 +2,10 @@ package dev.hawser.cli;
 
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Hawser;
+import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.testkit.TestCluster;
 import java.nio.file.Files;
@@ -40,7 +42,8 @@ class ImportedKeyOrderTest {
         Path file = Files.writeString(
                 folder.resolve("slots." + kind),
                 kind.equals("csv") ? "Tier,Row,number\n7,2,B\n" : "[{\"Tier\": 7, \"Row\": 2, \"number\": \"B\"}]");
-        List<String> options = List.of("--share", kind, "--type", "Row=integer", "--type", "Tier=integer", "--key");
+        List<String> options =
+                List.of("--share", kind, "--type", "Row=integer", "--type", "Tier=integer", "--add", "--key");
 
         assertThat(importing(file, options, "Tier,Row").output()).contains("[Tier, Row]", "[row, tier]");
         importing(file, options, "Row,Tier").succeeded();
@@ -66,6 +69,29 @@ class ImportedKeyOrderTest {
         importing(export(folder, "renamed", "row, level"), List.of(), "--again").succeeded();
 
         assertThat(HAWSER.transact(slots::keys)).containsExactly(FIRST, new Slot(7, 2));
+    }
+
+    record Turned(int tier, int row) {}
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anImportNotesTheOrderForPrograms(boolean exists, @TempDir Path folder) throws Exception {
+        String name = "noted-" + exists;
+        if (exists) {
+            HAWSER.create(name);
+        }
+        Path file = Files.writeString(folder.resolve("slots.csv"), "ROW,Tier,number\n2,7,B\n");
+        List<String> options =
+                List.of("--share", name, "--type", "ROW=integer", "--type", "Tier=integer", "--add", "--key");
+
+        importing(file, options, "ROW,Tier").succeeded();
+
+        Share share = HAWSER.open(name);
+        assertThat(share.map("slots", Slot.class, Box.class).keys(HAWSER.snapshot()))
+                .containsExactly(new Slot(2, 7));
+        assertThatThrownBy(() -> share.map("slots", Turned.class, Box.class).keys(HAWSER.snapshot()))
+                .hasMessageContaining("[row, tier]");
+        assertThat(importing(file, options, "Tier,ROW").failed()).contains("[row, tier]");
     }
 
     private static SharedMap<Slot, Box> slotsIn(String share) throws Exception {

@@ -144,9 +144,9 @@ public final class Filling {
             var put = new Change.Put(cursor.key(), cursor.value());
             if (!Arrays.equals(held.get(put.key()), put.object())) {
                 puts.add(put);
-                pendingBytes += Step.bytesOf(put);
+                pendingBytes += CommitSize.bytesOf(put);
             }
-            if (pendingBytes >= Step.BYTES) {
+            if (pendingBytes >= CommitSize.STEP_BYTES) {
                 pending.add(writing(share, puts, wanted.leased()));
                 puts = new ArrayList<>();
                 submitPending();

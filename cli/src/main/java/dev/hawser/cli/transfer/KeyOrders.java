@@ -9,11 +9,13 @@ import dev.hawser.client.raw.KeyNames;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.KeyType;
 import java.util.List;
 import java.util.Locale;
 
-/** Refuses a file whose keys have their parts in another order than a share has {@linkplain KeyNames noted}, as they would name other entries. */
+/** Refuses a file whose keys have their parts in another order than a share has {@linkplain KeyNames noted}, as they would name other entries, and notes the file's own order. */
 final class KeyOrders {
     private KeyOrders() {}
 
@@ -57,6 +59,32 @@ final class KeyOrders {
     }
 
     private static List<String> inLowerCase(List<String> names) {
-        return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).toList();
+        return names.stream()
+                .map(name -> asInJava(name).toLowerCase(Locale.ROOT))
+                .toList();
+    }
+
+    /** Returns the note that keeps programs from reading keys like this one with their parts in another order. */
+    static Change.Put noteFor(CollectionKey map, Key key, List<String> columns) {
+        List<KeyType> types = map.partsOf(key).stream()
+                .map(part ->
+                        part instanceof String ? KeyType.STRING : part instanceof Long ? KeyType.INTEGER : KeyType.UUID)
+                .toList();
+        return KeyNames.noteOf(
+                map, types, columns.stream().map(KeyOrders::asInJava).toList());
+    }
+
+    /** A note guards only the components whose names it has, so "Row No" and "ROW_NO" are noted as "rowNo". */
+    private static String asInJava(String column) {
+        var name = new StringBuilder();
+        for (String word : column.split("[^\\p{L}\\p{N}]+", -1)) {
+            if (!word.isEmpty()) {
+                String plain = word.equals(word.toUpperCase(Locale.ROOT)) ? word.toLowerCase(Locale.ROOT) : word;
+                char first = plain.charAt(0);
+                name.append(name.isEmpty() ? Character.toLowerCase(first) : Character.toUpperCase(first))
+                        .append(plain, 1, plain.length());
+            }
+        }
+        return name.isEmpty() ? column : name.toString();
     }
 }

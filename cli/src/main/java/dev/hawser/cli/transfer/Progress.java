@@ -3,12 +3,16 @@ package dev.hawser.cli.transfer;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.kernel.commit.Fingerprints;
 import dev.hawser.kernel.keys.Key;
+import java.security.MessageDigest;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How far the import of one file has come, by the {@link LoadNote}s in its shares. */
@@ -18,6 +22,9 @@ final class Progress {
     /** By share. Those of earlier runs are among them. */
     private final Map<String, LoadNote> notes = new HashMap<>();
 
+    /** By share, the ids of the notes on the collections that the first commit of an import in steps has dealt with. */
+    private final Map<String, Set<String>> merged = new HashMap<>();
+
     private final long run;
     private final boolean hasReachedApplications;
 
@@ -26,11 +33,14 @@ final class Progress {
         this.id = id;
         Batches.withNotes(hawser, shares.stream().filter(generations::exists).toList(), opened -> {
             for (Share share : opened) {
-                LoadNote note =
-                        LoadNote.allIn(Batches.heldIn(hawser, share.name())).get(id);
+                Map<String, LoadNote> all = LoadNote.allIn(Batches.heldIn(hawser, share.name()));
+                LoadNote note = all.get(id);
                 if (note != null) {
                     notes.put(share.name(), note);
                 }
+                all.keySet().stream()
+                        .filter(other -> other.startsWith(id + "/"))
+                        .forEach(mergedIn(share.name())::add);
             }
         });
         long last = notes.values().stream().mapToLong(LoadNote::run).max().orElse(0);
@@ -86,6 +96,32 @@ final class Progress {
             throw new IllegalStateException("another process is importing the same file, or has finished it.");
         }
         next.write(writer, id);
+        if (next.equals(finished())) {
+            mergedIn(share).forEach(note -> LoadNote.delete(writer, note));
+        }
+    }
+
+    /** Tells whether the steps must leave a collection alone, whatever it holds by now. */
+    boolean isMerged(Portion collection) {
+        return mergedIn(collection.share()).contains(idOf(collection));
+    }
+
+    void noteMerged(Portion collection, ShareWriter writer) {
+        finished().write(writer, idOf(collection));
+    }
+
+    void onMerged(List<Portion> collections) {
+        collections.forEach(collection -> mergedIn(collection.share()).add(idOf(collection)));
+    }
+
+    private Set<String> mergedIn(String share) {
+        return merged.computeIfAbsent(share, name -> new HashSet<>());
+    }
+
+    private String idOf(Portion collection) {
+        MessageDigest digest = Fingerprints.sha256();
+        digest.update(collection.keys().from().bytes());
+        return id + "/" + run + "/" + LoadNote.idOf(digest);
     }
 
     void onCommitted(Map<String, LoadNote> written) {

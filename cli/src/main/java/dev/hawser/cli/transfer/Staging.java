@@ -12,6 +12,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.ListOrder;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.KeyType;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.directory.Refusal;
@@ -25,6 +26,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,9 @@ final class Staging {
 
         /** By their prefixes, the lengths of the lists and queues. */
         final Map<Key, Long> lengths = new HashMap<>();
+
+        /** The prefixes of the maps whose keys' parts have been noted. */
+        final Set<Key> noted = new HashSet<>();
 
         long objects;
 
@@ -176,6 +181,11 @@ final class Staging {
             new ListOrder(collection.prefix())
                     .objectsAtIndex(Key.of(collection.textOf(key)), share.nextIndexIn(collection))
                     .forEach(share::put);
+        } else if (collection != null
+                && collection.kind().keyType() == KeyType.TUPLE
+                && source.keyNames().size() > 1
+                && share.noted.add(collection.prefix())) {
+            share.put(KeyOrders.noteFor(collection, key, source.keyNames()));
         }
         share.put(new Change.Put(key, entry.object()));
     }

@@ -1,0 +1,9 @@
+# Changed tests: imports
+
+| Test | Was | Is, and why it is as strict |
+|---|---|---|
+| Four tests of `ImportExportTest`, two of `BulkCopiesTest`, two of `ClosedSharesTest`, one of `ImportedKeyOrderTest`, and all of `ImporterTest` | They added keys to a share that exists without an option | They give `--add`, and check the same results. New tests demand the refusal without it |
+| `ClosedSharesTest.aFileWithOneChangedRowPutsNoMovedBoxBack` | The refusal names `--again` | It names `--add` |
+| `ClosedSharesTest.changesToAShareInUseThatNoCommitHolds…` | 130,000 rows do not fit into a commit | 260,000 do not. A commit reads one range in place of each key, and so holds twice as many |
+| `ImportExportTest.theColumnsOfAKeyMustAgreeWithTheMapToo` | The export has one line | It also has the note of the key's parts |
+| `ImporterTest` | It had the connection that loses transactions | That moved to `TappedImport`, which another test uses too |
