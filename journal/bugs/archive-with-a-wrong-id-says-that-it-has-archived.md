@@ -8,6 +8,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** A share with another id was treated like no share.
 
-**Fix.** The command names the share's present id, and says that it has left it alone. It still exits with 0 if the folder has an archive of that name. A file does not hold its share's id, so a wrong id cannot be told from the repeat of a run that has ended.
+**Fix.** The command names the share's present id, and says that it has left it alone. At first it still exited with 0 if the folder had any archive of that name. A file's name now ends with the share's id, and the command fails unless one has the given id. Files of 0.6.0 have none, so they prove no repeat.
 
-**Test.** `ArchiveTest` gives a wrong id before the right one, and the old id after the name has been used again.
+**Test.** `ArchiveTest` gives a wrong id before the right one, and the old and a wrong id after the name has been used again.

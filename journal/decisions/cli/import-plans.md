@@ -41,8 +41,14 @@ Commons CSV still cuts the cells. It reads `\\N` as `\N`, and so as null, which 
 
 ## What the file alone cannot tell
 
-`Ada,Ulm` above `Bea,Bonn` differs from `Name,City` above it only in the meaning of its words. To refuse both would refuse an ordinary spreadsheet, so the first row is taken for the header, and the plan says that this is assumed. [Two other cases](../../bugs/two-tables-that-were-still-misread.md) that were listed here show a sign, and are refused.
+`Ada,Ulm` above `Bea,Bonn` differs from `Name,City` above it only in the meaning of its words. Release 0.6.0 took the first row for the header, and said so in the plan. That [dropped a row](../../bugs/a-table-without-a-header-loses-its-first-row.md), so a header now needs proof.
+
+That release also took the absence of signs for proof of a spreadsheet, which [changed](../../bugs/a-postgresql-dump-without-nulls-loses-quotation-marks.md) [dumps](../../bugs/one-escaped-apostrophe-turns-off-a-dumps-escapes.md). Now a backslash that a database could have written, a quoted cell that could be text, and `\N` without tabs are each refused. So the sources above need `--escapes`, `--quotes` or `--null` where they have such cells.
+
+Three conventions remain, as without them every spreadsheet's file would need options. An empty cell is absent unless something shows a dump. Between commas or semicolons, the ending `.csv` or a doubled quotation mark means RFC 4180. And tabs with `\N` mean a dump.
 
 ## Other ways to save a file
 
 I generated 140 variants of a table, a dump and a file of records, as people and spreadsheets would save them. None crashed or lost a row. They showed one mistake: like a table, JSON records took their first field for the key, though the order of fields means nothing. They now need `--key`, or a field of that name.
+
+After the rules for doubts were tightened, PostgreSQL 15 wrote 1,200 tables of awkward texts, as text and as CSV, with four separators. Without options 251 were read rightly, and the others were refused with an option. With their options all were right. Of 60 variants of a spreadsheet's file, only the one with tabs and a quoted cell newly needs an option.

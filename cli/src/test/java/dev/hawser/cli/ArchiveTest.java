@@ -7,12 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.Hawser;
 import dev.hawser.HawserException;
 import dev.hawser.OutcomeUnknownException;
+import dev.hawser.Ref;
 import dev.hawser.Share;
 import dev.hawser.SharedCounter;
+import dev.hawser.SharedMap;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.values.SealNote;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
 import dev.hawser.testkit.TestCluster;
@@ -22,10 +29,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(180)
 class ArchiveTest {
@@ -114,11 +124,65 @@ class ArchiveTest {
 
             Ran.restoreAndReopen(cluster.addresses(), backup, "--shares", CALL);
             assertThat(archive(cluster, "--id", id).succeeded()).contains("is gone", "was left alone");
+            assertThat(archive(cluster, "--id", id + 9).failed()).contains("None of the archives");
             assertWritable(cluster.connect());
         }
         try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
             hawser("restore", "-c", restored.addresses(), backup).succeeded();
             assertWritable(restored.connect());
+        }
+    }
+
+    record Load(List<Ref<Box>> boxes) {}
+
+    /** The object is just within the limit, and the marks that stand for its references' generations would take it beyond. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theLargestObjectsAreArchivedAndComeBack(boolean areReferencesDead) throws Exception {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1))) {
+            Hawser hawser = cluster.connect();
+            SharedMap<String, Box> boxes = hawser.create("yard/A").map("boxes", Box.class);
+            SharedMap<String, Load> loads = hawser.create(CALL).map("loads", Load.class);
+            var load = new Load(IntStream.range(0, 35_000)
+                    .mapToObj(n -> boxes.ref("MSKU%07d".formatted(n)))
+                    .toList());
+            Key named = CollectionKey.of("named", CollectionKind.STRING_MAP).keyOf("a");
+            hawser.run(tx -> {
+                loads.put(tx, "inbound", load);
+                Raw.writer(tx, CALL).write(new Change.Put(named, Fields.of("n".repeat(60_000), Values.ofLong(1))));
+            });
+            if (areReferencesDead) {
+                hawser.delete("yard/A", hawser.locate("yard/A").id());
+            }
+
+            archive(cluster).succeeded();
+            hawser("import", "-c", cluster.addresses(), onlyFile()).succeeded();
+
+            Hawser later = cluster.connect();
+            assertThat(later.open(CALL)
+                            .map("loads", Load.class)
+                            .require(later.snapshot(), "inbound")
+                            .boxes())
+                    .isEqualTo(load.boxes());
+            assertThat(onlyFile())
+                    .hasContent(
+                            hawser("export", "-c", cluster.addresses(), CALL).succeeded());
+        }
+    }
+
+    @Test
+    void aShareWhoseExportCannotBeImportedIsNotSealed() throws Exception {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1))) {
+            Hawser hawser = cluster.connect();
+            hawser.create(CALL);
+            // No client writes this generation, which an import takes for that of whichever share has the name.
+            var reference = new Reference("a*", Long.MAX_VALUE, Key.EMPTY);
+            hawser.run(tx ->
+                    Raw.writer(tx, CALL).write(new Change.Put(Key.of("raw"), Fields.of("", reference.encode()))));
+
+            assertThat(archive(cluster).failed()).contains("holds a '*'");
+
+            assertWritable(hawser);
         }
     }
 

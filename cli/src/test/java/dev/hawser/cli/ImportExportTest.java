@@ -301,6 +301,41 @@ class ImportExportTest {
                 .succeeded();
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "Line,20,40,45~North,120,310,8~South,95,280,12",
+                "Slot,Box~A1,MSKU1~A2,MSKU2~,~B1,MSKU3~B2,MSKU4",
+                "Name,City~Ada,Ulm~Bea,Bonn"
+            })
+    void theFieldsOfAMapProveAHeaderThatNothingElseDoes(String table) throws IOException {
+        String share = "proven/" + table.substring(0, 4);
+        List<String> lines = List.of(table.split("~", -1));
+        Files.write(file, lines.subList(0, 2));
+        assertThat(load("--share", share).failed()).contains("--header", "--columns");
+        load("--share", share, "--header", "1").succeeded();
+
+        Files.write(file, lines.subList(1, lines.size()));
+        assertThat(load("--share", share, "--add").failed()).contains("--header");
+        Files.write(file, lines);
+        load("--share", share, "--add").succeeded();
+
+        assertThat(hawser("export", "-c", CLUSTER.addresses(), share).succeeded())
+                .hasLineCount((int)
+                        lines.stream().skip(1).filter(line -> line.length() > 1).count());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {"share":"a","collection":"c","kind":"map","key":1,"value":2} | --collection=c   | may be an export
+            {"key":1,"v":"1,234"}                                         | --type=v=decimal | may be a decimal mark
+            """)
+    void recordsThatCanBeReadInTwoWaysAreRefused(String line, String option, String error) throws IOException {
+        Files.writeString(file, line);
+
+        assertThat(load("--share", "twofold", option).failed()).contains(error);
+    }
+
     @Test
     void aPlanCanBeSavedCorrectedAndFollowed() throws IOException {
         Files.writeString(file, "slot,zip,kg\nA1,10115,900\n");

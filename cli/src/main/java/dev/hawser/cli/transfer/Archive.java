@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hawser.Hawser;
 import dev.hawser.Share;
+import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
@@ -55,11 +56,15 @@ record Archive(Hawser hawser, String name, Path folder) {
 
     private static final int DIGEST_BYTES = 8;
 
-    /** A seal cannot be taken back, so it first sees whether the share can be exported, and whether the disk has room. */
+    /** A seal cannot be taken back, so it first sees whether the share can be exported and read back, and whether the disk has room. */
     void rehearse(int id) throws IOException {
         Path partial = newPartialFile();
         try {
             export(id, partial);
+            try (var scratch = new ScratchFile(ScratchFile.defaultFolder())) {
+                var file = new TextFile(partial, "The export of '" + name + "'", UTF_8);
+                new Staging(file, new JsonLines(file), scratch.newSpool()).run();
+            }
         } finally {
             Files.deleteIfExists(partial);
         }
@@ -99,13 +104,13 @@ record Archive(Hawser hawser, String name, Path folder) {
         }
     }
 
-    /** Returns the file, which is durable. It is named for its contents, so it replaces none but its equal. */
+    /** Returns the file, which is durable. It is named for its contents and the share's id, so it replaces none but its equal. */
     Path write(int id, Pages whole) throws IOException {
         Path partial = newPartialFile();
         try {
             export(id, partial);
             check(partial, name, whole);
-            Path file = folder.resolve(stem() + digestOf(partial) + ".jsonl");
+            Path file = folder.resolve(stem() + digestOf(partial) + endingFor(id));
             Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
             sync(folder, StandardOpenOption.READ);
             return file;
@@ -116,13 +121,18 @@ record Archive(Hawser hawser, String name, Path folder) {
 
     /** Returns the archives of all shares that have had the name. */
     List<Path> files() throws IOException {
-        Pattern own = Pattern.compile(Pattern.quote(stem()) + "\\p{XDigit}{" + 2 * DIGEST_BYTES + "}\\.jsonl");
+        Pattern own = Pattern.compile(Pattern.quote(stem()) + "\\p{XDigit}{" + 2 * DIGEST_BYTES + "}(@\\d+)?\\.jsonl");
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file ->
                             own.matcher(String.valueOf(file.getFileName())).matches())
                     .sorted()
                     .toList();
         }
+    }
+
+    /** The files of release 0.6.0 have no id. */
+    static String endingFor(int id) {
+        return "@" + id + ".jsonl";
     }
 
     /** Reads the file as an import does, and compares each line with its object. */

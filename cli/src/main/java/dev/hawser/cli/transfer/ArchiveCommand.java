@@ -65,7 +65,7 @@ public final class ArchiveCommand extends PrintingCommand {
         }
     }
 
-    /** A file does not hold its share's id, so a wrong id cannot be told from the repeat of a run that has ended. */
+    /** Only a file with the id tells the repeat of a run that has ended from a wrong id. */
     private void reportEarlier(List<Path> files, int presentId) {
         String state = presentId == 0
                 ? "'%s' is gone, or has never existed.".formatted(Cells.of(name))
@@ -74,6 +74,10 @@ public final class ArchiveCommand extends PrintingCommand {
         if (files.isEmpty()) {
             throw new IllegalArgumentException(
                     "%s The folder %s has no archive of that name.".formatted(state, folder));
+        } else if (wantedId != null
+                && files.stream().noneMatch(file -> file.toString().endsWith(Archive.endingFor(wantedId)))) {
+            throw new IllegalArgumentException(
+                    "%s None of the archives of that name has the id %d: %s.".formatted(state, wantedId, files));
         }
         out().println("%s The earlier archives of that name are %s.".formatted(state, files));
     }

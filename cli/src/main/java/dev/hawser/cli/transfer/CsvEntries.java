@@ -36,6 +36,11 @@ final class CsvEntries implements EntrySource {
 
     /** Reads the whole table, to learn the columns' types. */
     CsvEntries(TextFile file, CsvOptions options) throws IOException {
+        this(file, options, false);
+    }
+
+    /** If it is to trust the names of the likeliest header, the caller must prove them. */
+    CsvEntries(TextFile file, CsvOptions options, boolean trustsNames) throws IOException {
         this.file = file;
         table = CsvTable.of(file, options);
         readHeader();
@@ -44,7 +49,7 @@ final class CsvEntries implements EntrySource {
         if (options.key().isEmpty() && find("key").isEmpty()) {
             table.refuseDoubtfulTitles();
         }
-        List<String> expected = expectedNames(options);
+        List<String> expected = trustsNames ? List.copyOf(columns.keySet()) : expectedNames(options);
         table.refuseDoubtfulHeader(expected);
         options.types().forEach((name, type) -> require(name).setType(type));
 
@@ -56,8 +61,8 @@ final class CsvEntries implements EntrySource {
         observe(used.stream().filter(column -> !column.isText()).toList());
         DecimalMark given = options.decimalMark == null ? null : DecimalMark.of(options.decimalMark);
         mark = CsvColumn.decide(used, file, given, table.dialect());
-        if (expected.isEmpty() && used.stream().allMatch(CsvColumn::isText)) {
-            table.refuseDoubtfulText();
+        if (expected.isEmpty()) {
+            table.refuseUnprovenHeader();
         }
     }
 

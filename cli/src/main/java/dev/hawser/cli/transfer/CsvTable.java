@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
@@ -66,6 +67,15 @@ final class CsvTable {
         }
     }
 
+    /** Says that nothing in the file proves its header. The fields that its map has still may. */
+    static final class DoubtfulHeader extends IllegalArgumentException {
+        private static final long serialVersionUID = 1;
+
+        private DoubtfulHeader(@Nullable String message) {
+            super(message);
+        }
+    }
+
     private final TextFile file;
     private final CsvOptions options;
     private final DialectSurvey survey;
@@ -77,9 +87,6 @@ final class CsvTable {
 
     /** The columns' names, if they are not the header's. Columns without one are then left out. */
     private @Nullable List<String> chosenNames;
-
-    /** Nothing but its place says that the header is not an entry. */
-    private boolean isHeaderAssumed;
 
     /** The lines that repeat the header or a title, as far as they have been read. */
     private final Set<Long> repeats = new TreeSet<>();
@@ -224,32 +231,48 @@ final class CsvTable {
         return dialect;
     }
 
-    /** Throws if a table of nothing but text shows a sign of having no header. Databases write none unless they are asked to. */
-    void refuseDoubtfulText() {
-        if (!isHeaderGiven && (dialect.isOfADump() || firstRows.stream().anyMatch(this::resemblesHeader))) {
-            throw file.badLine(
-                    header.line,
+    /** Throws unless some column has a word in the header, and only numbers, dates or booleans below it. */
+    void refuseUnprovenHeader() throws IOException {
+        if (isHeaderGiven) {
+            return;
+        }
+        Set<Integer> proofs = new HashSet<>();
+        Set<Integer> possible = IntStream.range(0, header.cells.size())
+                .filter(column -> !header.cells.get(column).isBlank() && !isData(header.cells.get(column)))
+                .boxed()
+                .collect(Collectors.toCollection(HashSet::new));
+        read(
+                row -> {
+                    if (row.line > header.line
+                            && row.filled() > 1 == header.filled() > 1
+                            && !isHeaderAgain(row, header.names())) {
+                        possible.removeIf(column -> {
+                            String cell = column < row.cells.size() ? row.cells.get(column) : "";
+                            if (!cell.isBlank()) {
+                                proofs.add(column);
+                            }
+                            return !cell.isBlank() && !isData(cell);
+                        });
+                    }
+                    return !possible.isEmpty();
+                },
+                true);
+        if (Collections.disjoint(proofs, possible)) {
+            throw doubtfulHeader(
                     "this may be the header, or the first row of a table without one. Give --header %d, or name the columns with --columns"
                             .formatted(header.line));
         }
-        isHeaderAssumed = !isHeaderGiven;
     }
 
-    /** Tells whether an entry has a name of the header in that name's column, or a code of the same form. */
-    private boolean resemblesHeader(Row row) {
-        List<String> names = header.names();
-        List<String> cells = row.names();
-        return !cells.equals(names)
-                && IntStream.range(0, Math.min(names.size(), cells.size()))
-                        .anyMatch(i ->
-                                !names.get(i).isEmpty() && formOf(names.get(i)).equals(formOf(cells.get(i))));
+    private static boolean isData(String cell) {
+        return (cell.chars().noneMatch(Character::isLetter) && cell.chars().anyMatch(Character::isDigit))
+                || cell.equals("t")
+                || cell.equals("f")
+                || CsvColumn.isValue(cell);
     }
 
-    /** Codes such as A-12 and B-7 have one form. Each word has its own. */
-    private static String formOf(String cell) {
-        return cell.chars().anyMatch(Character::isDigit)
-                ? cell.replaceAll("\\p{L}", "a").replaceAll("\\d+", "9")
-                : cell;
+    private DoubtfulHeader doubtfulHeader(String why) {
+        return new DoubtfulHeader(file.badLine(header.line, why).getMessage());
     }
 
     /** Throws if the titles could be the first rows of a table of one column. */
@@ -277,15 +300,13 @@ final class CsvTable {
                     ? (!isDoubleSpaced && row.filled() >= header.filled())
                     : (row.filled() > 1 && row.names().containsAll(names));
             if (row.followsEmptyRow && fits && !row.names().equals(header.names())) {
-                throw file.badLine(
-                        header.line,
+                throw doubtfulHeader(
                         "this may be the header, or a title above the header on line %d. Give --header %d or --header %1$d"
                                 .formatted(row.line, header.line));
             }
         }
         if (names.isEmpty() && header.hasValue()) {
-            throw file.badLine(
-                    header.line,
+            throw doubtfulHeader(
                     "it has values where a header has names. Name the columns with --columns, or give the header's line with --header");
         }
     }
@@ -298,11 +319,6 @@ final class CsvTable {
                 .forEach(title ->
                         plan.note("Line %d is left out as a title: %.60s".formatted(title.line, title.cells.get(0))));
         repeats.forEach(line -> plan.note("Line %d is left out, as it repeats the header or a title.".formatted(line)));
-        if (isHeaderAssumed) {
-            plan.note(
-                    "Line %d is assumed to be the header, and is not imported: %.60s. If it is an entry, give --columns in place of --header."
-                            .formatted(header.line, String.join(", ", header.cells)));
-        }
         if (header.line > 0) {
             plan.option("--header", header.line);
         }
@@ -349,8 +365,13 @@ final class CsvTable {
                 row.cells.stream().filter(cell -> !cell.isBlank()).findFirst().orElse("");
         if (!names.contains(nameIn(first))) {
             return false;
-        } else if (names.size() > 1 ? row.names().equals(names) : row.cells.equals(header.cells)) {
+        } else if (names.size() > 1 && row.names().equals(names)) {
             return true;
+        } else if (!isHeaderGiven && row.cells.equals(header.cells)) {
+            throw file.badLine(
+                    row.line,
+                    "this may be an entry, or the header once more. Remove it, or keep it with --header "
+                            + header.line);
         }
         long named = row.names().stream()
                 .filter(name -> !name.isEmpty() && names.contains(name))

@@ -12,38 +12,38 @@ final class DialectSurvey {
     private static final Pattern QUOTED = Pattern.compile("\"([^\"]|\"\")*+\"");
     private static final Pattern QUOTED_AT_START = Pattern.compile(QUOTED + ".+");
 
-    /** No spreadsheet quotes such a cell, unless it quotes the header too. */
+    /** No spreadsheet quotes such a name, unless it quotes every cell. */
     private static final Pattern NEEDLESSLY_QUOTED = Pattern.compile("\"[^\",; ]([^\",;]*[^\",; ])?\"");
 
-    private static final String ESCAPED = "\\ntrbfv0Z\"";
+    /** What PostgreSQL, MySQL and ClickHouse write after a backslash. */
+    private static final String ESCAPED = "\\ntrbfv0Z\"'";
 
     private final TextFile file;
     private final CsvOptions options;
     private final String separator;
-    private final String twoSeparators;
     private final Pattern cells;
 
     // Each is the first line that has such a cell, or 0.
     private long dumpedNull;
     private long wordNull;
     private long escape;
-    private long doubledBackslash;
-    private long escapedLetter;
     private long plainBackslash;
     private long quoted;
-    private long needlesslyQuoted;
     private long quotedOnlyAtStart;
+
+    /** The quotation marks enclose a separator or a line's end, so as text they would give the row other cells. */
+    private long unclosed;
+
+    private boolean hasDoubledQuote;
 
     private long firstRow;
     private boolean isFirstRowQuoted;
-    private boolean hasEmptyCell;
     private @Nullable IllegalArgumentException doubt;
 
     private DialectSurvey(TextFile file, CsvOptions options, String separator) {
         this.file = file;
         this.options = options;
         this.separator = separator;
-        twoSeparators = separator.repeat(2);
         cells = Pattern.compile(separator, Pattern.LITERAL);
     }
 
@@ -69,9 +69,7 @@ final class DialectSurvey {
         if (firstRow == 0 && line.contains(separator)) {
             firstRow = number;
         }
-        hasEmptyCell = hasEmptyCell || line.endsWith(separator) || line.contains(twoSeparators);
-        // Between commas, only the quotes of the first row tell anything.
-        boolean mayQuotesTell = number == 1 || number == firstRow || (firstRow > 0 && !separator.equals(","));
+        boolean mayQuotesTell = number == 1 || number == firstRow || (firstRow > 0 && (unclosed == 0 || isTab()));
         if (!mayBeDumped && !(hasQuotes && mayQuotesTell)) {
             return;
         }
@@ -98,11 +96,6 @@ final class DialectSurvey {
         for (int at = cell.indexOf('\\'); at >= 0; at = cell.indexOf('\\', at + 2)) {
             if (at + 1 == cell.length() || ESCAPED.indexOf(cell.charAt(at + 1)) >= 0) {
                 escape = first(escape, number);
-                if (cell.startsWith("\\", at + 1)) {
-                    doubledBackslash = first(doubledBackslash, number);
-                } else if (at + 1 < cell.length() && Character.isLetter(cell.charAt(at + 1))) {
-                    escapedLetter = first(escapedLetter, number);
-                }
             } else {
                 plainBackslash = first(plainBackslash, number);
             }
@@ -112,11 +105,12 @@ final class DialectSurvey {
     private void takeQuotes(long number, String cell) {
         if (QUOTED.matcher(cell).matches()) {
             quoted = first(quoted, number);
-            if (NEEDLESSLY_QUOTED.matcher(cell).matches()) {
-                needlesslyQuoted = first(needlesslyQuoted, number);
-                isFirstRowQuoted |= number == firstRow || firstRow == 0;
-            }
-        } else if (QUOTED_AT_START.matcher(cell).matches()) {
+            hasDoubledQuote |= cell.indexOf('"', 1) < cell.length() - 1;
+            isFirstRowQuoted |= (number == firstRow || firstRow == 0)
+                    && NEEDLESSLY_QUOTED.matcher(cell).matches();
+        } else if (!QUOTED_AT_START.matcher(cell).matches()) {
+            unclosed = first(unclosed, number);
+        } else if (unclosed == 0) {
             quotedOnlyAtStart = first(quotedOnlyAtStart, number);
         }
     }
@@ -151,40 +145,43 @@ final class DialectSurvey {
             doubt(
                     wordNull,
                     "NULL may be text, or a database's word for an absent value. Give --null NULL, or --null '' for text");
-        } else if (dumpedNull > 0 && hasEmptyCell && !isTab()) {
+        } else if (dumpedNull > 0 && !isTab() && options.escapes != Dialect.Escapes.BACKSLASH) {
             doubt(
                     dumpedNull,
-                    "\\N may stand for an absent value, or the empty cells may. Give --null '\\N' or --null ''");
+                    "\\N may be text, or a database's mark for an absent value. Give --null '\\N', or --null '' for text");
         }
-        return dumpedNull > 0 ? Dialect.DUMPED_NULL : "";
+        return dumpedNull > 0 || options.escapes == Dialect.Escapes.BACKSLASH ? Dialect.DUMPED_NULL : "";
     }
 
     private Dialect.Escapes findEscapes() {
-        // MySQL's CSV doubles every backslash, and escapes no letter. A path such as \\nas\temp has a single one too.
-        boolean areAllDoubled = doubledBackslash > 0 && escapedLetter == 0;
-        if (plainBackslash > 0) {
-            return Dialect.Escapes.NONE;
-        } else if (isTab() && dumpedNull > 0) {
+        if (isTab() && dumpedNull > 0 && plainBackslash == 0) {
             return Dialect.Escapes.BACKSLASH;
-        } else if (escape > 0 && (isTab() || dumpedNull > 0 || !options.hasHeader() || areAllDoubled)) {
+        } else if (escape > 0 || (dumpedNull > 0 && plainBackslash > 0)) {
             doubt(
-                    escape,
+                    first(escape, plainBackslash),
                     "a backslash may be text, or an escape as PostgreSQL's COPY and MySQL write it. Give --escapes none or --escapes backslash");
         }
         return Dialect.Escapes.NONE;
     }
 
     private Dialect.Quotes findQuotes(boolean isDump) {
-        if (separator.equals(",") || !(isTab() || isDump) || (isFirstRowQuoted && options.hasHeader())) {
+        boolean isCsv = separator.equals(",") || separator.equals(";");
+        // RFC 4180 says what the quotation marks of such a file mean.
+        boolean isDeclared = isCsv && (hasDoubledQuote || file.name().matches("(?is).*\\.csv"));
+        if (isFirstRowQuoted && options.hasHeader()) {
+            return Dialect.Quotes.DOUBLE;
+        } else if (quotedOnlyAtStart > 0 && (isDump || !isCsv)) {
+            return Dialect.Quotes.NONE;
+        } else if (!isDump && (isDeclared || unclosed > 0)) {
             return Dialect.Quotes.DOUBLE;
         }
-        long doubtful = quotedOnlyAtStart > 0 ? 0 : isDump || !options.hasHeader() ? quoted : needlesslyQuoted;
+        long doubtful = isTab() ? quoted : first(quoted, unclosed);
         if (doubtful > 0) {
             doubt(
                     doubtful,
                     "the quotation marks around a cell may be a part of its text. Give --quotes none if they are, or --quotes double");
         }
-        return isDump || quotedOnlyAtStart > 0 ? Dialect.Quotes.NONE : Dialect.Quotes.DOUBLE;
+        return isDump ? Dialect.Quotes.NONE : Dialect.Quotes.DOUBLE;
     }
 
     private boolean isTab() {

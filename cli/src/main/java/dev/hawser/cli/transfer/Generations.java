@@ -57,6 +57,10 @@ public final class Generations {
         return byName.containsKey(name);
     }
 
+    boolean isClosed(String name) {
+        return closed.containsKey(name);
+    }
+
     /** Returns the share if it is closed for this filler. */
     public @Nullable ClosedShare closed(String name) {
         ClosedShare share = closed.get(name);

@@ -2,6 +2,7 @@ package dev.hawser.cli.transfer;
 
 import dev.hawser.Hawser;
 import dev.hawser.Share;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.Pages;
@@ -37,7 +38,7 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
         List<HeldTypes> found = new ArrayList<>();
         for (List<ListedShare> batch : Batches.bySize(spool.shares(), spool)) {
             List<ListedShare> existing = batch.stream()
-                    .filter(share -> generations.exists(share.name()))
+                    .filter(share -> generations.exists(share.name()) && !generations.isClosed(share.name()))
                     .toList();
             if (!existing.isEmpty() && (!fields.isEmpty() || parts.size() > 1)) {
                 List<Share> opened = generations.open(existing);
@@ -49,6 +50,17 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
             }
         }
         return found;
+    }
+
+    /** Tells whether the maps that the spool has already hold more than half of these fields in the cluster. */
+    static boolean hasMostOf(List<String> fields, Spool spool, HawserClient hawser) {
+        var generations = new Generations(
+                hawser, spool.shares().stream().map(ListedShare::name).toList(), 0);
+        long held = find(fields, List.of(), spool, hawser, generations).stream()
+                .map(HeldTypes::field)
+                .distinct()
+                .count();
+        return 2 * held > fields.size();
     }
 
     private static List<HeldTypes> compare(

@@ -1,6 +1,8 @@
 package dev.hawser.cli.transfer;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -16,7 +18,11 @@ import java.util.function.Consumer;
 
 /** A file with one JSON object on each line, as an export has. */
 record JsonLines(TextFile file) implements EntrySource {
-    static final ObjectReader JSON = new JsonMapper()
+    static final ObjectReader JSON = new JsonMapper(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNameLength(Fields.MAX_OBJECT_BYTES)
+                            .build())
+                    .build())
             .reader()
             .withFeatures(
                     DeserializationFeature.FAIL_ON_TRAILING_TOKENS,

@@ -26,10 +26,14 @@ import java.util.function.UnaryOperator;
 final class JsonRecords implements EntrySource {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
-    private static final ObjectReader JSON = JsonLines.JSON
-            .withoutFeatures(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+    /** It keeps the digits of numbers, for {@link #plain} to judge. */
+    static final ObjectReader EXACT = JsonLines.JSON
             .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
+    private static final ObjectReader JSON = EXACT.withoutFeatures(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+    private static final Set<String> OF_AN_EXPORT = Set.of("share", "collection", "kind", "key", "value");
 
     private final TextFile file;
     private final Destination destination;
@@ -45,6 +49,11 @@ final class JsonRecords implements EntrySource {
         read((line, record) -> record.fieldNames().forEachRemaining(names::add));
         if (names.isEmpty()) {
             throw new IllegalArgumentException(file.name() + " has nothing to import.");
+        } else if (names.equals(OF_AN_EXPORT) && options.key().isEmpty()) {
+            throw new IllegalArgumentException(
+                    ("%s may be an export, whose lines say where they go. If so, import it without --share and --collection, and edit its lines"
+                                    + " to send them elsewhere. If they are plain records, give --key.")
+                            .formatted(file.name()));
         }
         UnaryOperator<String> require = name -> Destination.find(names, name)
                 .orElseThrow(() -> new IllegalArgumentException(
@@ -96,6 +105,11 @@ final class JsonRecords implements EntrySource {
         for (Map.Entry<String, JsonNode> field : record.properties()) {
             CsvColumn type = typed.get(field.getKey());
             JsonNode value = field.getValue();
+            if (type != null && type.isNumeric() && value.asText().contains(",")) {
+                throw new IllegalArgumentException(
+                        "the comma in '%.60s' may be a decimal mark, or group digits. Write the number as JSON does, or give --type '%s=text'"
+                                .formatted(value.asText(), type.name));
+            }
             value = type != null && value.isValueNode() && !value.isNull()
                     ? type.valueOf(value.asText())
                     : plain(value);
@@ -107,9 +121,9 @@ final class JsonRecords implements EntrySource {
     }
 
     /** Keeps the digits that a float would lose, and reads the forms of MongoDB's export. */
-    private static JsonNode plain(JsonNode value) {
+    static JsonNode plain(JsonNode value) {
         if (value.isBigDecimal()) {
-            return CsvColumn.keepsItsDigits(value.decimalValue())
+            return CsvColumn.fitsAFloat(value.decimalValue())
                     ? NODES.numberNode(value.doubleValue())
                     : NODES.objectNode().put("$decimal", value.decimalValue().toString());
         } else if (value.isArray()) {

@@ -1,7 +1,6 @@
 package dev.hawser.cli.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
@@ -28,7 +27,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A table is read as it was meant, or refused. In these tables ~ ends a line, ^ is a byte-order mark, and > a tab. */
@@ -73,14 +71,21 @@ class CsvTest {
             t.tsv | key>n~a>"fragile"                          | line 2:          | --quotes none    | a={"n":"\\"fragile\\""}
             t.tsv | key>n~a>C:\\new                             | line 2:          | --escapes none   | a={"n":"C:\\\\new"}
             t.tsv | key>n~a>one\\ntwo                           | line 2:          | --escapes backslash | a={"n":"one\\ntwo"}
-            t.csv | key,n~a,"C:\\\\new"                          | line 2:          | --escapes backslash | a={"n":"C:\\\\new"}
+            t.csv | key,n~a,"C:\\\\new"                          | line 2:          | --escapes backslash --quotes double | a={"n":"C:\\\\new"}
             t.csv | A-9,Ulm~B-12,Bonn                          | line 1:          | --columns key,to | A-9={"to":"Ulm"} B-12={"to":"Bonn"}
+            t.csv | Ada,Ulm~Bea,Bonn                           | line 1:          | --columns key,to | Ada={"to":"Ulm"} Bea={"to":"Bonn"}
+            t.csv | Ada,2019~Bea,2020                          | line 1:          | --columns key,n  | Ada={"n":2019} Bea={"n":2020}
+            t.csv | key~a~key                                  | line 3:          | --header 1       | a={} key={}
             t.csv | Ada,Ulm~Bea,Ulm                            | line 1:          | --columns key,to | Ada={"to":"Ulm"} Bea={"to":"Ulm"}
             t.tsv | key>n~a>NULL~b>NULL~c>9                    | line 2: NULL     | --null NULL      | a={} b={} c={"n":9}
             t.csv | key,n,m~a,\\N,                              | line 2:          | --null=          | a={"n":"\\\\N"}
             t.tsv | a>Ulm~b>\\N                                 | line 1:          | --columns key,to | a={"to":"Ulm"} b={}
             t.csv | ,key,n~0,a,1~2,b,2                         | line 2:          | --columns ,key,n --header 1 | a={"n":1} b={"n":2}
             t.csv | key,n~a,1~a ,2                             | line 3:          | --type key=text  | a={"n":1} a ={"n":2}
+            t.csv | slot,to~~a,Ulm~~b,Bonn                     | line 1:          | --header 1       | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
+            t.csv | slot,shift1~A1,G4                          | line 1:          | --header 1       | A1={"slot":"A1","shift1":"G4"}
+            t.csv | key,dir~a,\\\\nas\\temp                    | line 2:          | --escapes none   | a={"dir":"\\\\\\\\nas\\\\temp"}
+            t.csv | key,dir~a,C:\\temp\\new                    | line 2:          | --escapes none   | a={"dir":"C:\\\\temp\\\\new"}
             """)
     void aDoubtIsNamedWithTheOptionThatSettlesIt(
             String name, String table, String error, String option, String expected) throws IOException {
@@ -96,13 +101,12 @@ class CsvTest {
             t.csv | ^"key","ok"~a,true~^"Key ","OK",~b,false        | a={"ok":true} b={"ok":false}
             t.csv | sep=;~Yard;~;~key;n~a;1~sep=;~Yard;~;~key;n~b;2 | a={"n":1} b={"n":2}
             t.csv | slot,n~~a,1~b,2                                 | a={"slot":"a","n":1} b={"slot":"b","n":2}
-            t.csv | slot,to~~a,Ulm~~b,Bonn                          | a={"slot":"a","to":"Ulm"} b={"slot":"b","to":"Bonn"}
             t.csv | key,eur,t~a,12.50,1.234~b,3.25,2                | a={"eur":{"$decimal":"12.50"},"t":1.234} b={"eur":{"$decimal":"3.25"},"t":2}
             t.csv | key,x~a,0.30000000000000004~b,+5                | a={"x":0.30000000000000004} b={"x":5}
             t.tsv | key>n~a>"fragile"cargo~b>5"                     | a={"n":"\\"fragile\\"cargo"} b={"n":"5\\""}
-            t.csv | key,dir~a,C:\\temp\\new                           | a={"dir":"C:\\\\temp\\\\new"}
-            t.csv | key,dir~a,\\\\nas\\temp                           | a={"dir":"\\\\\\\\nas\\\\temp"}
-            t.csv | slot,shift1~A1,G4                               | A1={"slot":"A1","shift1":"G4"}
+            t.csv | key,dir~a,C:\\Plans                              | a={"dir":"C:\\\\Plans"}
+            t.csv | id,name~007,Ada~008,Bea                         | 007={"id":"007","name":"Ada"} 008={"id":"008","name":"Bea"}
+            t.csv | slot,due~a,1/9/2027                             | a={"slot":"a","due":"1/9/2027"}
             t.csv | key,sex,unit~a,f,t~b,f,t~c,m,t                  | a={"sex":"f","unit":"t"} b={"sex":"f","unit":"t"} c={"sex":"m","unit":"t"}
             t.csv | "key","to"~"a",""~"b"," "                       | a={} b={"to":" "}
             t.csv | ,slot,n~0,a,1~1,b,2                             | a={"slot":"a","n":1} b={"slot":"b","n":2}
@@ -152,12 +156,12 @@ class CsvTest {
                 Arguments.of(text, columns),
                 Arguments.of(
                         "key,kg,reefer,note~a,,t,\"two\nlines>x\"~b,900,f,\"\"\"\"~c,,,C:\\new~d,,t,\"\"\"\"~e,,t,\"\"~f,,t, ~g,,t,\\N~h,,t,",
-                        "--null="),
+                        "--null= --escapes none"),
                 Arguments.of(mysql, columns + " --type reefer=boolean"),
                 Arguments.of(
                         "\"a\",\\N,1,\"two\\\nlines>x\"~\"b\",900,0,\"\\\"\"~\"c\",\\N,\\N,\"C:\\\\new\"~\"d\",\\N,1,\"\\\"\"~\"e\",\\N,1,\"\""
                                 + "~\"f\",\\N,1,\" \"~\"g\",\\N,1,\"\\\\N\"~\"h\",\\N,1,\\N",
-                        columns + " --type reefer=boolean --escapes backslash"));
+                        columns + " --type reefer=boolean --escapes backslash --quotes double"));
     }
 
     @ParameterizedTest
@@ -214,18 +218,15 @@ class CsvTest {
                 .containsExactly("A1", "A2", "B1");
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/ordinary-tables-now-need-options.md", withExceptions = AssertionError.class)
-    void aHeaderWithNumbersNeedsNoOption() {
-        assertThatCode(() -> read("t.csv", "Line,20,40,45~North,120,310,8~South,95,280,12", null))
-                .doesNotThrowAnyException();
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/ordinary-tables-now-need-options.md", withExceptions = AssertionError.class)
-    void anEarlyEmptyRowAmongTextNeedsNoOption() {
-        assertThatCode(() -> read("t.csv", "Slot,Box~A1,MSKU1~A2,MSKU2~,~B1,MSKU3~B2,MSKU4", null))
-                .doesNotThrowAnyException();
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            number | 99999999999999.99      | {"$decimal":"99999999999999.99"}
+            json   | [12345678901234567.89] | [{"$decimal":"12345678901234567.89"}]
+            json   | 9007199254740993e0     | {"$decimal":"9007199254740993"}
+            json   | [0.1]                  | [0.1]
+            """)
+    void aTypeChangesNoDigit(String type, String cell, String stored) throws IOException {
+        assertEntries(read("t.csv", "key;v~a;" + cell, "--type v=" + type), "a={\"v\":" + stored + "}");
     }
 
     @Test
@@ -238,12 +239,6 @@ class CsvTest {
         assertEntries(
                 read("t.csv", table, "--type born=date:d/M/yy@1950"),
                 "a={\"born\":\"1987-04-03\"} b={\"born\":\"2005-04-03\"}");
-    }
-
-    @Test
-    void aHeaderThatOnlyItsPlaceSuggestsIsNamed() throws IOException {
-        assertThat(plan(open("t.csv", "Ada,Ulm~Bea,Bonn", null))).contains("assumed to be the header", "Ada, Ulm");
-        assertThat(plan(open("t.csv", "key,to~Bea,Bonn", null))).doesNotContain("assumed");
     }
 
     @Test

@@ -43,6 +43,9 @@ public final class TypedJson {
     /** No share has this generation, and all clients can read it. */
     public static final long DELETED_GENERATION = (1L << 53) - 1;
 
+    /** So much longer can a generation make a reference, with the lengths of both. */
+    static final int MOST_GENERATION_BYTES = 12;
+
     private static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     /** A map takes three levels of JSON, and the library reads a thousand. */
@@ -79,7 +82,12 @@ public final class TypedJson {
                 return placeOf(reference).put("generation", reference.generation());
             });
             if (!Tag.NULL.marks(value) && Arrays.equals(toObject(json), object)) {
-                return references.isEmpty() ? json : print(value, withGenerations(references));
+                JsonNode shown = references.isEmpty() ? json : print(value, withGenerations(references));
+                if (object.length + (long) MOST_GENERATION_BYTES * references.size() > Fields.MAX_OBJECT_BYTES) {
+                    // The marks of dead references may make it too large.
+                    var unused = toObject(shown);
+                }
+                return shown;
             }
         } catch (MalformedException | IllegalArgumentException unreadable) {
             // It is shown as bytes.
@@ -178,14 +186,22 @@ public final class TypedJson {
         return Base64.getEncoder().encodeToString(bytes);
     }
 
+    /** The object may pass the limit until the caller has replaced each {@link #CURRENT_GENERATION}. */
     public static byte[] toObject(JsonNode json) {
         require(!json.isNull(), "a whole value cannot be null. Delete the entry, or leave it out");
         byte[] object = ValueEncoder.toObject(json);
+        byte[] shortest = object.length <= Fields.MAX_OBJECT_BYTES
+                ? object
+                : Reference.replaceAll(
+                        object,
+                        reference -> reference.generation() == CURRENT_GENERATION
+                                ? new Reference(reference.share(), 0, reference.key())
+                                : reference);
         try {
-            Fields.check(object, false);
+            Fields.check(shortest, false);
         } catch (MalformedException breach) {
             throw new IllegalArgumentException(
-                    object.length > Fields.MAX_OBJECT_BYTES ? ValueEncoder.TOO_LARGE : breach.getMessage(), breach);
+                    shortest.length > Fields.MAX_OBJECT_BYTES ? ValueEncoder.TOO_LARGE : breach.getMessage(), breach);
         }
         return object;
     }

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.io.IOException;
@@ -35,6 +36,9 @@ final class ValueEncoder {
     private final JsonParser in;
     private int objectsSurveyed;
     private int objectsBegun;
+
+    /** What the marks for generations that are still to be found take. A real one may take nothing. */
+    private int markBytes;
 
     private interface Step {
         byte[] take(ValueEncoder encoder) throws IOException;
@@ -144,6 +148,9 @@ final class ValueEncoder {
             }
             default -> TypedJson.toTyped(type, member(type));
         };
+        if (type.equals("$ref") && Reference.decode(Slice.of(value)).generation() == TypedJson.CURRENT_GENERATION) {
+            markBytes += TypedJson.MOST_GENERATION_BYTES;
+        }
         in.nextToken();
         return value;
     }
@@ -157,7 +164,7 @@ final class ValueEncoder {
         ByteWriter out = Tag.LIST.start(0);
         while (in.nextToken() != JsonToken.END_ARRAY) {
             out.writeBytes(value(roomBytes - out.size()));
-            require(out.size() <= roomBytes, TOO_LARGE);
+            require(out.size() <= roomBytes + markBytes, TOO_LARGE);
         }
         return out.toArray();
     }
@@ -200,9 +207,9 @@ final class ValueEncoder {
         return Values.ofPairs(Tag.RECORD, fields);
     }
 
-    private static int leftAfter(int roomBytes, byte[] part) {
+    private int leftAfter(int roomBytes, byte[] part) {
         int leftBytes = roomBytes - Values.bytesWithLength(part);
-        require(leftBytes >= 0, TOO_LARGE);
+        require(leftBytes + markBytes >= 0, TOO_LARGE);
         return leftBytes;
     }
 }
