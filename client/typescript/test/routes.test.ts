@@ -338,6 +338,22 @@ test.each([5000, 7000, 10_000, 13_000])('so is a process that was itself cut off
   expect([connection.isUp, present()]).toEqual([true, first.host]);
 });
 
+test.each([0, 100, 200])('a gateway that dies beside a frozen one costs no state (%d ms)', async (phaseMs) => {
+  const { connection, first, others, present, frozen, refusing } = await start();
+  first.say(naming(FALLBACKS, [first.host, ...others]));
+  await pass(1000 + phaseMs);
+  frozen.add(first.host).add(others[0]!);
+  await pass(300);
+  refusing.add(first.host);
+  first.say(new Writer().byte(2).byte(TRY_ELSEWHERE).string('stopping'));
+
+  for (let look = 0; look < 100; look++) {
+    await pass(50);
+    expect(connection.state).toBe('connected');
+  }
+  expect(others.slice(1)).toContain(present());
+});
+
 test('if most gateways stay silent after a cut, the process takes the one that has answered', async () => {
   const { connection, links, first, others, present, frozen } = await start();
   first.say(naming(FALLBACKS, [first.host, ...others]));

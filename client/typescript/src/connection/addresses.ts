@@ -194,6 +194,10 @@ export class Addresses {
     return this.#urls[0]!;
   }
 
+  noteAnswerOf(url: string): void {
+    this.#firstToAnswer = url;
+  }
+
   onWelcomed(): void {
     this.#firstToAnswer = undefined;
     this.#wasOvertaken = false;

@@ -104,6 +104,7 @@ export class Connection {
   #sessionToken = '';
   #unavailable = new Set<number>();
   #silentTicks = DISCONNECTED_TICKS;
+  #hasLastChance = false;
   #helloSentAt = new Moment();
   readonly #mainListener: SessionListener = {
     hello: () => (this.#onlyAsks ? this.#candidateHello([]) : this.#hello()),
@@ -130,6 +131,7 @@ export class Connection {
       awaitsUrgentAnswer: () => listener.awaitsUrgentAnswer(),
       send: (message) => this.send(message),
       succession: () => this.#succession(),
+      onAnswerOf: (url) => this.#onAnswerOf(url),
       switchTo: (url, why, wasAsked) => this.#switchTo(url, why, wasAsked),
     });
     this.#trouble = { code: 'unavailable', text: `None of ${urls.join(', ')} has answered yet.` };
@@ -262,7 +264,7 @@ export class Connection {
 
   /** Hears that a shortcut has answered a probe. The process is then not cut off, so a stalled session has its full time to be replaced. */
   onAnsweredElsewhere(): void {
-    if (this.isUp) this.#silentTicks = 0;
+    if (this.isUp) this.#onSignOfLife();
   }
 
   /**
@@ -283,6 +285,27 @@ export class Connection {
       this.#noteFailure(url, { code: 'unavailable', text: `Gateway ${url} could not be dialled: ${failure}` });
       this.#dialAgain();
     }
+    this.#takeLastChanceIfDue();
+  }
+
+  #onSignOfLife(): void {
+    this.#silentTicks = 0;
+    this.#hasLastChance = true;
+  }
+
+  /** It comes once in each silence, from two ticks before commits would be refused on a fast network. */
+  #takeLastChanceIfDue(): void {
+    if (!this.#session || this.isUp || !this.#hasLastChance || this.#silentTicks < DEAD_LINK_TICKS - 1) return;
+    this.#hasLastChance = false;
+    this.#chooser.onLastChance(this.#session);
+  }
+
+  /** The present gateway may suit the process better, so it has two ticks before the one that has answered gets its turn. */
+  #onAnswerOf(url: string): boolean {
+    if (this.#session!.silentTicks >= 2) return false;
+    this.#addresses.noteAnswerOf(url);
+    this.#onSignOfLife();
+    return true;
   }
 
   #dialCandidate(url: string, listener: SessionListener): Session | undefined {
@@ -310,7 +333,7 @@ export class Connection {
   /** A candidate has answered, so the process is not cut off, and gets its full time to start the next session. */
   #switchTo(url: string, why: string, wasAsked: boolean): void {
     if (wasAsked) this.listener.onMovingAsAsked();
-    this.#silentTicks = 0;
+    this.#onSignOfLife();
     if (!this.isUp) this.#addresses.onOvertaken();
     this.#addresses.turnTo(this.#addresses.chooseAfterAnswerOf(url));
     this.#addresses.onAnswered();
@@ -417,6 +440,7 @@ export class Connection {
     } else if (session && !this.#addresses.mayDialsBeSlow && session.silentTicks % DEAD_LINK_TICKS === 0) {
       this.#chooser.onHelloMayBeLost(session, session.silentTicks / DEAD_LINK_TICKS - 1);
     }
+    this.#takeLastChanceIfDue();
     this.#farSide.tick(DEAD_LINK_TICKS + this.#dialTicks());
     this.#updateState();
     this.listener.onTick();
@@ -474,7 +498,10 @@ export class Connection {
     }
     this.#chooser.onHeard();
     if (message.kind === 'frameEnd' || message.kind === 'framePart') this.#chooser.onFrame(session);
-    if (session.isSignOfLife(message)) session.silentTicks = this.#silentTicks = 0;
+    if (session.isSignOfLife(message)) {
+      session.silentTicks = 0;
+      this.#onSignOfLife();
+    }
     if (message.kind === 'welcome') {
       // It may name a new cluster, which was recovered without loss from ours. The old one then refuses that id.
       if (this.#cluster !== 0n && this.#cluster !== message.cluster) this.#movedOverAt = [session.url];

@@ -28,6 +28,8 @@ const RESTS_AFTER_SEEKING_IN_VAIN = 10;
 const REASONS = {
   silence: 'it does not answer, and another does',
   noWelcome: 'it does not welcome the process, and another does',
+  /** The process has no session, and is about to refuse commits. Any answer shows that it is not cut off. */
+  lastChance: 'it stays silent, and another answers',
   outOfTouch: 'it is cut off, and another is not',
   sharesOutOfReach: 'it cannot reach some of the open shares',
   /** Only requests have failed, such as opens. A gateway that this one does not hear may serve them, and the open shares too. */
@@ -41,6 +43,8 @@ const REASONS = {
 type Reason = keyof typeof REASONS;
 
 const isAsked = ({ reason }: Search) => reason === 'notice' || reason === 'referral';
+/** Whether all candidates are asked at once, and the first to welcome the process gets it. */
+const isRace = (reason: Reason) => reason === 'noWelcome' || reason === 'lastChance';
 const drawTicks = (leastTicks: number) => Math.floor((1 + Math.random()) * leastTicks);
 
 /** A move without a break: an ordinary session begins beside the present one, and takes over with its welcome. */
@@ -65,6 +69,8 @@ export interface Traveller {
   send(message: ToGateway): void;
   /** Returns nothing unless all shares are current. */
   succession(): Succession | undefined;
+  /** Notes that a candidate has answered, and tells whether the present dial still keeps its head start. */
+  onAnswerOf(url: string): boolean;
   switchTo(url: string, why: string, wasAsked: boolean): void;
 }
 
@@ -139,6 +145,7 @@ export class RouteChooser {
   onHeard(): void {
     this.#end('silence');
     this.#end('noWelcome');
+    this.#end('lastChance');
   }
 
   /**
@@ -162,6 +169,11 @@ export class RouteChooser {
   onHelloMayBeLost(present: Session, askedBefore: number): void {
     const urls = [...this.addresses.allBut(present.url), present.url];
     this.#begin('noWelcome', [urls[askedBefore % urls.length]!]);
+  }
+
+  /** Asks the next few at once, as any minority of them may be silent too. */
+  onLastChance(present: Session): void {
+    this.#begin('lastChance', this.addresses.allBut(present.url).slice(0, CANDIDATES_AT_ONCE));
   }
 
   onOutOfTouch(hosts: readonly string[]): void {
@@ -316,11 +328,11 @@ export class RouteChooser {
       onCrashed: () => this.#drop(search, candidate!),
     });
     if (candidate) search.candidates.add(candidate);
-    if (!candidate || (search.reason === 'noWelcome' && search.unasked.length > 0)) this.#askNext(search);
+    if (!candidate || (isRace(search.reason) && search.unasked.length > 0)) this.#askNext(search);
   }
 
   #namedIn({ reason, onlyAsks }: Search): readonly number[] {
-    if (reason === 'silence' || reason === 'noWelcome') return [];
+    if (reason === 'silence' || isRace(reason)) return [];
     return onlyAsks || reason === 'outOfTouch' ? this.#outOfReach() : this.traveller.heldShares();
   }
 
@@ -379,7 +391,8 @@ export class RouteChooser {
   }
 
   #onWelcome(search: Search, candidate: Session): void {
-    if (search.reason === 'silence' || search.reason === 'noWelcome') this.#switchTo(search, candidate);
+    if (search.reason === 'lastChance' && this.traveller.onAnswerOf(candidate.url)) this.#end('lastChance');
+    else if (search.reason === 'silence' || isRace(search.reason)) this.#switchTo(search, candidate);
     else if (search.reason !== 'outOfTouch') this.#probe(search, candidate);
     else if (this.traveller.heldShares().length === 0) this.#switchTo(search, candidate);
     else this.#onScouted(candidate.url);

@@ -175,6 +175,10 @@ final class AddressBook {
         return given.get(0);
     }
 
+    void noteAnswerOf(String address) {
+        firstToAnswer = address;
+    }
+
     @Nullable
     String firstToAnswer() {
         return firstToAnswer;

@@ -394,6 +394,19 @@ public final class Connection {
                 patienceTicks,
                 new Main(onlyAsks));
         chooser = new RouteChooser(loop, tuning, this, session, moves);
+        takeLastChanceIfDue();
+    }
+
+    private void takeLastChanceIfDue() {
+        if (chooser != null && !isUp() && health.takeLastChance()) {
+            chooser.onLastChance();
+        }
+    }
+
+    /** Notes that a candidate has answered, which gives the process its full time to start a session. */
+    void onAnswerOf(String address) {
+        addresses().noteAnswerOf(address);
+        health.onSignOfLife();
     }
 
     private void tick() {
@@ -424,6 +437,7 @@ public final class Connection {
             } else if (!addresses().mayDialsBeSlow()) {
                 chooser.onHelloMayBeLost();
             }
+            takeLastChanceIfDue();
             chooser.tick();
         }
         farSide.tick();

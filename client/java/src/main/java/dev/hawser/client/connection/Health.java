@@ -19,6 +19,7 @@ final class Health {
     private int silentTicks = Integer.MAX_VALUE;
     private @Nullable Moment tickedAt;
     private int wakingTicksLeft;
+    private boolean hasLastChance;
     private Set<Integer> unavailable = Set.of();
     private volatile ConnectionState state = ConnectionState.DISCONNECTED;
 
@@ -81,8 +82,16 @@ final class Health {
         return tuning.deadTicks() + 1 + tuning.dialTicks(probes.roundTripMicros(), false);
     }
 
+    /** Says yes once in each silence, from two ticks before commits would be refused on a fast network. */
+    boolean takeLastChance() {
+        boolean isDue = hasLastChance && silentTicks >= tuning.deadTicks() - 1;
+        hasLastChance &= !isDue;
+        return isDue;
+    }
+
     void onSignOfLife() {
         silentTicks = 0;
+        hasLastChance = true;
     }
 
     void onPulse(List<Integer> unavailableShares) {

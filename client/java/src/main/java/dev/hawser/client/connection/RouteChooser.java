@@ -38,6 +38,8 @@ final class RouteChooser {
         SILENCE("it does not answer, and another does"),
         /** The dial meets with silence, as others have before it, or at an address that was only learned, or for long. */
         NO_WELCOME("it does not welcome the process, and another does"),
+        /** The process has no session, and is about to refuse commits. Any answer shows that it is not cut off. */
+        LAST_CHANCE("it stays silent, and another answers"),
         /** The gateway may be the one that is cut off. If the group is down, no candidate gets ready, and nobody moves. */
         SHARES_OUT_OF_REACH("it cannot reach some of the open shares"),
         /** The gateway has named others that it does not hear. One that welcomes the process reaches something that it does not. */
@@ -53,6 +55,11 @@ final class RouteChooser {
 
         Reason(String text) {
             this.text = text;
+        }
+
+        /** Tells whether all candidates are asked at once, and the first to welcome the process gets it. */
+        boolean isRace() {
+            return this == NO_WELCOME || this == LAST_CHANCE;
         }
     }
 
@@ -153,6 +160,13 @@ final class RouteChooser {
         }
     }
 
+    /** Asks the next few at once, as any minority of them may be silent too. */
+    void onLastChance() {
+        begin(
+                Reason.LAST_CHANCE,
+                others().stream().limit(tuning.candidatesAtOnce()).toList());
+    }
+
     void onOutOfTouch(List<String> gateways) {
         outOfTouch.clear();
         others().stream().filter(gateways::contains).forEach(outOfTouch::add);
@@ -169,6 +183,7 @@ final class RouteChooser {
         unansweredSinceMicros = null;
         end(Reason.SILENCE);
         end(Reason.NO_WELCOME);
+        end(Reason.LAST_CHANCE);
     }
 
     void onFrame() {
@@ -401,7 +416,7 @@ final class RouteChooser {
                 candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
                 silenceAlarm.cancel();
                 silenceAlarm.ringBy(loop.nowMicros() + tuning.tickMicros());
-            } else if (reason == Reason.NO_WELCOME) {
+            } else if (reason.isRace()) {
                 candidates.add(connection.dial(address, connection.emptyHello(), tuning.deadTicks(), this));
                 askNext();
             } else if (reason == Reason.OUT_OF_TOUCH) {
@@ -447,6 +462,10 @@ final class RouteChooser {
             }
             if (message instanceof ToProcess.Goodbye || message instanceof ToProcess.Closing) {
                 onLost(candidate, "it declines");
+            } else if (reason == Reason.LAST_CHANCE && present.ageTicks() < 2) {
+                // The present gateway may suit the process better, so it keeps its head start.
+                connection.onAnswerOf(candidate.address());
+                end(reason);
             } else if (message instanceof ToProcess.Welcome welcome
                     && !sought.isEmpty()
                     && !sought.contains(welcome.gateway())) {
@@ -455,7 +474,7 @@ final class RouteChooser {
                 onSuccessorWelcomed(candidate, welcome);
             } else if (message instanceof ToProcess.Welcome) {
                 if (reason == Reason.SILENCE
-                        || reason == Reason.NO_WELCOME
+                        || reason.isRace()
                         || (reason == Reason.OUT_OF_TOUCH && connection.holdsNothing())) {
                     switchTo(candidate);
                 } else if (reason == Reason.OUT_OF_TOUCH) {
