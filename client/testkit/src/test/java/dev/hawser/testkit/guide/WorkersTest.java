@@ -107,6 +107,30 @@ class WorkersTest {
         await(now -> plans.containsKey(now, "second"));
     }
 
+    @Test
+    void aLeaderOutlivesAnyFailureOfARound() throws Exception {
+        SharedMap<String, Long> plans = share.map("plans", Long.class);
+        var planner = new Program("planner", (self, job) -> {});
+        planner.planFailsOnce = true;
+        start(planner::lead);
+
+        await(now -> plans.containsKey(now, "planner") || !threads.get(0).isAlive());
+        assertThat(plans.keys(office.snapshot())).containsExactly("planner");
+    }
+
+    @Test
+    void aWorkerOutlivesAFailureToListTheJobs() throws Exception {
+        SharedMap<String, Integer> misused = share.map("jobs", Integer.class);
+        office.run(tx -> misused.put(tx, "odd", 7));
+        start(new Program("worker", (self, job) -> {})::work);
+        await(now -> !failures.isEmpty());
+        office.run(tx -> misused.delete(tx, "odd"));
+        addJobs(1);
+
+        await(now -> !performed.isEmpty() || !threads.get(0).isAlive());
+        assertThat(performed).containsExactly("lift 0");
+    }
+
     private static void assertPossible(Job job) {
         if (job.lift().equals("impossible")) {
             throw new IllegalStateException("The crane cannot do that.");
@@ -145,6 +169,7 @@ class WorkersTest {
         private final Share work = hawser.open("work");
         private final String name;
         private final BiConsumer<Program, Job> action;
+        volatile boolean planFailsOnce;
 
         Program(String name, BiConsumer<Program, Job> action) {
             this.name = name;
@@ -156,35 +181,37 @@ class WorkersTest {
             SharedMap<String, Job> deadLetters = work.map("dead", Job.class);
             SharedMap<String, String> claims = work.map("claims", String.class);
             while (running) {
-                Snapshot now = hawser.snapshot();
-                List<String> free = jobs.scan(now, null, null, 256).keySet().stream()
-                        .filter(id -> !claims.containsKey(now, id))
-                        .toList();
-                if (free.isEmpty()) {
-                    Thread.sleep(50);
-                    continue;
-                }
-                String id = free.get(ThreadLocalRandom.current().nextInt(free.size()));
-                try (Lease<String> claim = hawser.lease(claims, id, Duration.ofSeconds(5))) {
-                    Job job = hawser.transact(tx -> {
-                        Job found = jobs.get(tx, id);
-                        if (found == null || !claim.tryAcquire(tx, name)) {
-                            return null;
-                        } else if (found.attempts() == 3) {
-                            jobs.moveTo(tx, id, deadLetters);
-                            return null;
-                        }
-                        jobs.put(tx, id, new Job(found.lift(), found.attempts() + 1));
-                        return found;
-                    });
-                    if (job != null) {
-                        perform(job);
-                        hawser.run(tx -> {
-                            claim.require(tx);
-                            work.counter("done").add(tx, 1);
-                            jobs.delete(tx, id);
-                            claims.delete(tx, id);
+                try {
+                    Snapshot now = hawser.snapshot();
+                    List<String> free = jobs.scan(now, null, null, 256).keySet().stream()
+                            .filter(id -> !claims.containsKey(now, id))
+                            .toList();
+                    if (free.isEmpty()) {
+                        Thread.sleep(50);
+                        continue;
+                    }
+                    String id = free.get(ThreadLocalRandom.current().nextInt(free.size()));
+                    try (Lease<String> claim = hawser.lease(claims, id, Duration.ofSeconds(5))) {
+                        Job job = hawser.transact(tx -> {
+                            Job found = jobs.get(tx, id);
+                            if (found == null || !claim.tryAcquire(tx, name)) {
+                                return null;
+                            } else if (found.attempts() == 3) {
+                                jobs.moveTo(tx, id, deadLetters);
+                                return null;
+                            }
+                            jobs.put(tx, id, new Job(found.lift(), found.attempts() + 1));
+                            return found;
                         });
+                        if (job != null) {
+                            perform(job);
+                            hawser.run(tx -> {
+                                claim.require(tx);
+                                work.counter("done").add(tx, 1);
+                                jobs.delete(tx, id);
+                                claims.delete(tx, id);
+                            });
+                        }
                     }
                 } catch (RuntimeException | OutcomeUnknownException failure) {
                     log(failure);
@@ -205,7 +232,8 @@ class WorkersTest {
                                 plan(tx);
                             });
                         }
-                    } catch (HawserException | OutcomeUnknownException failure) {
+                    } catch (RuntimeException | OutcomeUnknownException failure) {
+                        log(failure);
                         Thread.sleep(100);
                     }
                 }
@@ -222,6 +250,10 @@ class WorkersTest {
         }
 
         private void plan(Transaction tx) {
+            if (planFailsOnce) {
+                planFailsOnce = false;
+                throw new IllegalStateException("Like a commit that is not in view, this is no HawserException.");
+            }
             SharedMap<String, Long> plans = work.map("plans", Long.class);
             Long made = plans.get(tx, name);
             plans.put(tx, name, made == null ? 1 : made + 1);
