@@ -20,14 +20,13 @@ import java.util.function.Consumer;
  * lacks the newer field, so that only the leader's check of unknown fields can keep it.
  */
 final class TwoPrograms {
-    record OldBox(String number) {}
-
     record NewBox(String number, String hazard) {}
 
     private record Stored(String share, String key, long time) {}
 
     private static final TransactionOptions BRIEF = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(2));
 
+    private final Class<?> oldBox = FreshClass.like(OldBox.class);
     private final List<Stored> stored = new ArrayList<>();
 
     /** Has a process once for each of its writes that is planned or under way. */
@@ -44,9 +43,18 @@ final class TwoPrograms {
                 tx -> boxes(newer, share, NewBox.class).put(tx, key, new NewBox(key, "acid")),
                 time -> stored.add(new Stored(share, key, time)));
         Consumer<Transaction> removal = dice.chance(0.5)
-                ? tx -> boxes(older, share, OldBox.class).put(tx, key, new OldBox("old"))
-                : tx -> boxes(older, share, OldBox.class).delete(tx, key);
+                ? tx -> putNew(tx, boxes(older, share, oldBox), key)
+                : tx -> boxes(older, share, oldBox).delete(tx, key);
         write(older, share, dice, removal, time -> {});
+    }
+
+    @SuppressWarnings("unchecked") // The map is one of that class.
+    private <T> void putNew(Transaction tx, SharedMap<String, T> boxes, String key) {
+        try {
+            boxes.put(tx, key, (T) oldBox.getConstructor(String.class).newInstance("old"));
+        } catch (ReflectiveOperationException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 
     private void write(
