@@ -15,14 +15,22 @@ public final class Gatherer {
     /** The shares that are moving take memory twice, and their groups are at work. */
     private static final int MAX_MOVING_SHARES = 8;
 
-    /** A move that was called off, as for want of room, would most likely be called off again. */
-    private static final int REST_TICKS = 600;
+    /** A move may be called off for a passing fault, or for want of room that lasts. So the rest after it begins short, and doubles. */
+    private static final int FIRST_REST_TICKS = 20;
+
+    private static final int LONGEST_REST_TICKS = 600;
+
+    /** The tick from which a stray may be moved, and how long it rests if that fails. */
+    private record Due(long tick, int restTicks) {
+        Due afterFailureAt(long now) {
+            return new Due(now + restTicks, Math.min(2 * restTicks, LONGEST_REST_TICKS));
+        }
+    }
 
     private final Control control;
     private final SingleFlight submitting = new SingleFlight();
 
-    /** For each stray, the tick from which it may be moved. */
-    private final Map<Integer, Long> dueTicksByStray = new TreeMap<>();
+    private final Map<Integer, Due> dueByStray = new TreeMap<>();
 
     private @Nullable Directory seen;
     private long ticks;
@@ -40,12 +48,12 @@ public final class Gatherer {
         ticks++;
         findStrays(directory);
         Shares shares = directory.shares();
-        if (dueTicksByStray.isEmpty()
+        if (dueByStray.isEmpty()
                 || control.paths().liveness().fullestHeap(Heap.Level.ROOMY).isAtLeast(Heap.Level.FULL)) {
             return;
         }
-        List<Integer> next = dueTicksByStray.entrySet().stream()
-                .filter(stray -> stray.getValue() <= ticks && canMove(shares.get(stray.getKey()), directory))
+        List<Integer> next = dueByStray.entrySet().stream()
+                .filter(stray -> stray.getValue().tick <= ticks && canMove(shares.get(stray.getKey()), directory))
                 .limit(Math.max(0, MAX_MOVING_SHARES - shares.moving().size()))
                 .map(Map.Entry::getKey)
                 .toList();
@@ -62,7 +70,7 @@ public final class Gatherer {
                 || !before.colocations().equals(directory.colocations())
                 || !before.indexes().equals(directory.indexes())
                 || !before.layout().merges().equals(directory.layout().merges())) {
-            dueTicksByStray.clear();
+            dueByStray.clear();
             directory.colocations().membersIn(directory.shares()).forEach(share -> judge(share, directory));
         } else if (before.shares().revision() != directory.shares().revision()) {
             directory.shares().changedSince(before.shares().revision()).forEach(share -> {
@@ -73,18 +81,18 @@ public final class Gatherer {
                         && (!earlier.isMoving() || earlier.movingTo() == directory.homeOf(share.name()));
                 judge(share, directory);
                 if (hasFailed) {
-                    dueTicksByStray.replace(share.id(), ticks + REST_TICKS);
+                    dueByStray.computeIfPresent(share.id(), (id, due) -> due.afterFailureAt(ticks));
                 }
             });
-            dueTicksByStray.keySet().removeIf(directory.shares().deleted()::contains);
+            dueByStray.keySet().removeIf(directory.shares().deleted()::contains);
         }
     }
 
     private void judge(ShareEntry share, Directory directory) {
         if (directory.isStray(share)) {
-            dueTicksByStray.putIfAbsent(share.id(), ticks);
+            dueByStray.putIfAbsent(share.id(), new Due(ticks, FIRST_REST_TICKS));
         } else {
-            dueTicksByStray.remove(share.id());
+            dueByStray.remove(share.id());
         }
     }
 
