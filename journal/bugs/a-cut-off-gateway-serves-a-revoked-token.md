@@ -1,6 +1,6 @@
 # A gateway that is cut off together with a data group serves a revoked token
 
-Reports: K15. Harm: security. State: a limit.
+Reports: K15. Harm: security. State: partly fixed.
 
 **Found by** a review of the documents.
 
@@ -14,6 +14,8 @@ Reports: K15. Harm: security. State: a limit.
 
 **Cost.** `revoke` takes as long as `status`.
 
-**Test.** In `RevocationsTest`, `aRevocationIsNotReportedAsDoneWhileAGatewayMayBeCutOffWithAGroup` failed before. `aGatewayThatNoOperatorReachesServesOnUntilItIsBack` holds the documented behaviour.
+**Test.** In `RevocationsTest`, `aRevocationIsNotReportedAsDoneWhileAGatewayMayBeCutOffWithAGroup` failed before. `aGatewayThatIsCutOffWithAGroupServesNoRevokedToken` is expected to fail.
 
-**What became of it.** Two readers have checked the proof, so this is now among the [limits](../../docs/limits.md), and promise 79 begins "once `revoke` has succeeded". The proof holds only for a gateway that no operator reaches either: [one that is told enforces the revocation](revoke-is-refused-while-the-token-commits.md).
+**What became of it.** Two readers have checked the proof. For a while this was called a limit, and promise 79 began "once `revoke` has succeeded". But a weaker promise is no fix. The proof holds only for a gateway that no operator reaches either: [one that is told enforces the revocation](revoke-is-refused-while-the-token-commits.md).
+
+**For users.** A gateway that is cut off together with a data group, and that no operator can reach, serves a revoked token until it is back or the token expires, and `hawser revoke` fails and names it.

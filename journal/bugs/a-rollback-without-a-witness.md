@@ -1,6 +1,6 @@
 # A rollback without a witness goes unnoticed
 
-Reports: K8. Harm: lost data. State: a limit.
+Reports: K8. Harm: lost data. State: open.
 
 **Found by** a review of the journal.
 
@@ -18,4 +18,6 @@ The argument covers only those who have no evidence, so we went through what a w
 | Anybody: a version of the directory from 1,024 of its elections ago | Every update of every copy carries the directory's eras, so they stay bounded. Commits are in the data groups, which still notice their own loss |
 | Anybody: an era that a data group had forgotten under 0.4.0 or before | It is gone |
 
-**Test.** `LateWitnessTest.aRollbackOfWhichNoWitnessHasSavedAnythingServesWhatTheVolumesHave` demands what [the limits](../../docs/limits.md#limits-of-the-design) say. It replaces an expected failure that no design could pass.
+**Test.** `LateWitnessTest.theGroupStopsThoughNoWitnessHasSavedTheLostCommit` is expected to fail. For a while it was replaced by a test that demanded the loss, and this page called it a limit. But a weaker promise is no fix.
+
+**For users.** If most of a group's volumes are put back from snapshots, and no server or client in reach remembers anything later, the group serves without the commits since then.

@@ -60,7 +60,7 @@ On a machine that withheld a third of its time from all three stores, the leads 
 | Each move multiplies the evidence for the next by 8, up to 64, until the store has been calm for 10 s | Where each new leader is starved after 6 s, every round cost a move. Six rounds now cost at most two |
 | Stalls move nothing while no group has work | An idle cluster keeps its layout |
 
-Work was at first 48 bytes between two announcements, in 8 of the last 32, as three idle groups log up to 40. But five real groups with a commit now and then reached 16 of 32, and `LeaderKilledTest` failed again: with a store at rest it finds no group that has a server to itself. In 50,000 announcements of such tests, at most 1 of 32 had over 256 bytes, which is now the limit. A lone writer at 3 ms a round trip is above it.
+Work was at first 48 bytes between two announcements, in 8 of the last 32, as three idle groups log up to 40. But five real groups with a commit now and then reached 16 of 32, and `LeaderKilledTest` failed again: with a store at rest it finds no group that has a server to itself. In 50,000 announcements of such tests, at most 1 of 32 had over 256 bytes, which became the limit. But [a slower writer stayed below it](../../bugs/a-starved-store-keeps-its-lead-under-light-load.md), so work is now 48 bytes in 20 of the last 32.
 
 The first two were not measured apart in the story with spells. The same runs showed that [the status disagreed with the planner](../../bugs/a-cluster-never-settles-while-a-store-rests.md).
 

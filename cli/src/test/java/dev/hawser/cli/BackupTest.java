@@ -62,6 +62,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -492,7 +493,8 @@ class BackupTest {
     }
 
     @Test
-    void aRestoreSlowsDownForServersWithLittleMemory() throws OutcomeUnknownException {
+    void aRestoreSlowsDownForServersWithLittleMemory(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path kept)
+            throws OutcomeUnknownException {
         try (var cluster = TestCluster.start(SMALL)) {
             Hawser hawser = cluster.connect();
             SharedMap<Integer, String> boxes = hawser.create("yard").map("boxes", Integer.class, String.class);
@@ -504,7 +506,7 @@ class BackupTest {
             hawser("backup", "-c", cluster.addresses(), file).succeeded();
         }
         ClusterPlan plan = ClusterPlan.servers(1).groups(2).forRestore().jvmOptions("-Xmx256m");
-        try (var restored = LocalCluster.start(plan)) {
+        try (var restored = LocalCluster.start(kept, plan)) {
             hawser("restore", "-c", restored.addresses(), file).succeeded();
 
             Duration patience = Duration.ofMinutes(1);

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real servers, which are all killed at once and then read their logs. */
@@ -32,7 +33,8 @@ class DamagedLogsTest {
     private final ClusterPlan plan = ClusterPlan.servers(3).groups(1).jvmOptions("-Xmx1g");
 
     @Test
-    void valuesThatLookLikeTheLogCostNothingThoughSegmentsAreRecycled(@TempDir Path folder) throws Exception {
+    void valuesThatLookLikeTheLogCostNothingThoughSegmentsAreRecycled(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, plan)) {
             try (Hawser hawser = connect(cluster)) {
                 var uploads = hawser.create("uploads").map("files", byte[].class);
@@ -55,7 +57,7 @@ class DamagedLogsTest {
     }
 
     @Test
-    void serversThatAllDroppedLogStopAndSaySo(@TempDir Path folder) throws Exception {
+    void serversThatAllDroppedLogStopAndSaySo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         try (var cluster = LocalCluster.start(folder, plan)) {
             byte[] mark = new byte[300];
             Arrays.fill(mark, (byte) 'x');
@@ -78,13 +80,16 @@ class DamagedLogsTest {
                 assertThat(cluster.servers()).allMatch(server -> server.isAlive() && !server.isReady());
                 Thread.sleep(100);
             }
-            Ran status;
-            do {
+            Ran status = hawser("status", "-c", cluster.addresses());
+            // The other servers may still be starting.
+            for (int left = 10; left > 0 && status.output().contains("does not answer"); left--) {
+                Thread.sleep(1_000);
                 status = hawser("status", "-c", cluster.addresses());
-                assertThat(cluster.servers()).allMatch(ServerProcess::isAlive);
-            } while (status.output().contains("does not answer"));
+            }
             assertThat(status.exitStatus()).isEqualTo(3);
-            assertThat(status.output()).contains("group 1 stays stopped", "damaged", "hawser recover");
+            assertThat(status.output())
+                    .contains("group 1 stays stopped", "damaged", "hawser recover")
+                    .doesNotContain("does not answer");
         }
     }
 

@@ -51,11 +51,6 @@ final class LoadOptions {
             description = "How long any other part of a recovery may take.")
     private Duration patience = Duration.ZERO;
 
-    // Off by default, so that a run finds an overload that a fault has left behind. Turn it on where other work takes
-    // the processor at times: the load alone may then become too much (journal/changed-tests/a-starved-machine.md).
-    @Option(names = "--busy-machine", description = "Lets an overload last until the load ends.")
-    private boolean isMachineBusy;
-
     /** Returns the load, and makes its folder. */
     Load prepare(Path history) throws IOException {
         if (clients < 1 || clients > MAX_CLIENTS || rate < 1) {
@@ -67,6 +62,6 @@ final class LoadOptions {
             }
         }
         long chosenSeed = seed == null ? ThreadLocalRandom.current().nextInt(1_000_000) : seed;
-        return new Load(history.toAbsolutePath(), chosenSeed, clients, rate, resolveWithin, patience, isMachineBusy);
+        return new Load(history.toAbsolutePath(), chosenSeed, clients, rate, resolveWithin, patience);
     }
 }

@@ -19,8 +19,7 @@ class TortureCommandTest {
         Path elle = folder.resolve("history.edn");
         Path history = folder.resolve("history");
 
-        // How soon unknowns resolve, and whether the load is borne, are matters of speed. BackToNormalTest demands
-        // those.
+        // How soon unknowns resolve is a matter of speed, which is for runs on known machines.
         int exitCode = torture(
                 "--duration=15s",
                 "--seed=1",
@@ -28,7 +27,6 @@ class TortureCommandTest {
                 "--rate=30",
                 "--resolve-within=90s",
                 "--patience=90s",
-                "--busy-machine",
                 "--keep=" + folder,
                 "--elle=" + elle);
 

@@ -40,11 +40,14 @@ public final class SlowLeaders {
 
     private static final int BUSY_TICKS = 300;
 
-    /** Keeping its time, and a commit now and then, take a group fewer bytes than this between two announcements. */
-    private static final int TRICKLE_BYTES = 256;
+    /** A group without commits still logs its time, in fewer bytes than this between two announcements. */
+    private static final int TIMEKEEPING_BYTES = 48;
 
-    /** A group is at work if it has logged more than that for a quarter of its last announcements. They are the bits of a number. */
-    private static final int WORKING_ANNOUNCEMENTS = Integer.SIZE / 4;
+    /**
+     * A group is at work if it has logged more than that for most of its last announcements, which a commit now and then does not. They are
+     * the bits of a number.
+     */
+    private static final int WORKING_ANNOUNCEMENTS = Integer.SIZE * 5 / 8;
 
     private static final Logger LOG = LoggerFactory.getLogger(SlowLeaders.class);
 
@@ -105,7 +108,7 @@ public final class SlowLeaders {
 
     public void heard(int server, ToServer.Leading leading) {
         workBitsByGroup.keySet().removeIf(paths.leaders()::isRetired);
-        int hasWorked = leading.loggedBytes() > TRICKLE_BYTES ? 1 : 0;
+        int hasWorked = leading.loggedBytes() > TIMEKEEPING_BYTES ? 1 : 0;
         workBitsByGroup.merge(leading.group(), hasWorked, (bits, last) -> bits << 1 | last);
         if (leading.loggedBytes() >= BUSY_BYTES) {
             busyUntilMicrosByGroup.put(leading.group(), nowMicros.getAsLong() + silence.microsOf(BUSY_TICKS));

@@ -13,24 +13,28 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A reader has two gateways to choose from, and the one that it is not with would take for ever to copy its shares. */
 class ReaderOfLargeSharesTest {
     private static final AffinitySettings ALL_ARE_DEAR = new AffinitySettings(Micros.ofSeconds(15), 0.125, 16, 0);
 
     private final Scenario story = new Scenario(
-            Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 2).with(GatewaySettings.DEFAULT.withAffinity(ALL_ARE_DEAR)));
+            Shapes.withGatewaysApart(Shape.plain(3, 3, 1), 3).with(GatewaySettings.DEFAULT.withAffinity(ALL_ARE_DEAR)));
     private final List<SimulatedServer> gateways = story.cluster.gateways().stream()
             .filter(server -> !server.member().store())
             .toList();
 
     @ParameterizedTest
-    @ValueSource(ints = {1_300, 2_500, 8_000})
-    void itsViewStandsStillForLittleLongerThanItsGateway(int stallMillis) {
+    @CsvSource({"1300, false", "2500, false", "8000, false", "1300, true", "2500, true", "8000, true"})
+    void itsViewStandsStillForLittleLongerThanItsGateway(int stallMillis, boolean isWritten) {
         // The copies that the story's preparation has left must go first.
         story.passMillis(65_000);
-        var reader = new Writer(story, story.shares, gateways);
+        if (isWritten) {
+            var writer = new Writer(story, story.shares, gateways.subList(2, 3));
+            writer.repeat("add", tx -> writer.rewrite(tx, "share0", "n"));
+        }
+        var reader = new Writer(story, story.shares, gateways.subList(0, 2));
         story.passMillis(3_000);
         SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
         story.cluster

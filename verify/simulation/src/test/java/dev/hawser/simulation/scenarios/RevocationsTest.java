@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Everybody who calls one gateway is Ann, and she is revoked while that gateway does not hear of it. */
 class RevocationsTest {
@@ -139,13 +140,23 @@ class RevocationsTest {
                 .contains("gateways [" + far.id() + "] and groups [2]");
     }
 
-    /** This is the limit that docs/limits.md names. The gateway cannot tell a directory that revokes from one that is dead. */
     @Test
-    void aGatewayThatNoOperatorReachesServesOnUntilItIsBack() {
+    @ExpectedToFail(
+            value = "journal/bugs/a-cut-off-gateway-serves-a-revoked-token.md",
+            withExceptions = AssertionError.class)
+    void aGatewayThatIsCutOffWithAGroupServesNoRevokedToken() {
+        cutOffWithItsGroup();
+        var unused = revoke();
+        story.passMillis(5_000);
+
+        assertThat(count(ann)).isNotInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aGatewayThatNoOperatorReachesIsNamedAndServesTheTokenNoMoreOnceItIsBack() {
         Runnable heal = cutOffWithItsGroup();
 
         assertThat(answerTo(revoke())).contains("the order is recorded, but gateways [" + gateway.id() + "]");
-        assertThat(count(ann)).isInstanceOf(Outcome.Committed.class);
 
         heal.run();
         story.cluster.awaitReady();

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Processes leave a gateway that gets only a part of the time, also behind a load balancer. A writer fails the story unless every call commits. */
 class SlowGatewayTest {
@@ -86,7 +87,22 @@ class SlowGatewayTest {
         assertThat(referrals).isZero();
     }
 
-    /** A process that gets no frames has last heard its gateway up to a probe before the pause, and so may leave by itself. */
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-short-pause-moves-idle-processes.md", withExceptions = AssertionError.class)
+    void onePauseMovesNobodyWhoIsIdle() {
+        settled(direct());
+        hellos = 0;
+
+        for (int phaseMillis : List.of(0, 100, 200)) {
+            story.passMillis(phaseMillis);
+            gateways.get(0).process().pause(Micros.ofMillis(300));
+            story.passMillis(15_000 - phaseMillis);
+        }
+
+        assertThat(referrals).isZero();
+        assertThat(hellos).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 200})
     void onePauseMovesNobodyWhoIsBeingFed(int phaseMillis) {

@@ -28,7 +28,7 @@ class StarvedClusterTest {
         start(groups);
         int terms = terms();
 
-        starveInSpells(60);
+        starveInSpells(120);
 
         // The first spell looks like one bad host. With several groups that store takes its part again after its rest.
         assertThat(terms()).isLessThanOrEqualTo(terms + Math.min(groups, 2));
@@ -88,7 +88,7 @@ class StarvedClusterTest {
     }
 
     private void start(int groups) {
-        story = new Scenario(Shapes.of(Shape.plain(3, 3, groups), 1, 1_500, StoreSettings.DEFAULT));
+        story = new Scenario(Shapes.of(Shape.plain(3, 3, groups), 1, 5_000, StoreSettings.DEFAULT));
         stores = story.cluster.stores();
         // A rest lasts twice the store's uptime.
         story.passMillis(15_000);

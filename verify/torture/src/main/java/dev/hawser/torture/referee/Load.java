@@ -10,13 +10,5 @@ import java.time.Duration;
  * @param rate how many transactions each client starts in a second
  * @param resolveWithin how soon after the majorities are back every unknown must have its outcome
  * @param patience how long any other part of a recovery may take
- * @param isMachineBusy whether other work may at any time leave too little processor time for the load
  */
-public record Load(
-        Path history,
-        long seed,
-        int clients,
-        int rate,
-        Duration resolveWithin,
-        Duration patience,
-        boolean isMachineBusy) {}
+public record Load(Path history, long seed, int clients, int rate, Duration resolveWithin, Duration patience) {}

@@ -76,8 +76,8 @@ public final class Referee implements Closeable {
 
     /** Watches the load before any fault, for as long as an overload takes to show. One that comes by itself will come again. */
     public void noteWhetherTheLoadIsTooMuch() {
-        isLoadTooMuch = load.isMachineBusy()
-                || operator.await(OVERLOAD_SHOWS_WITHIN, Operator::isOverloaded).isPresent();
+        isLoadTooMuch =
+                operator.await(OVERLOAD_SHOWS_WITHIN, Operator::isOverloaded).isPresent();
     }
 
     /** Must be called before faults. A busy machine can turn any load into an overload, but no fault may leave one behind. */

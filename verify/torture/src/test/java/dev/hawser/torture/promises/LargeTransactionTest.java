@@ -9,6 +9,7 @@ import dev.hawser.Hawser;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.launch.ClusterPlan;
+import dev.hawser.server.admin.ClusterStatus.GroupStatus;
 import dev.hawser.torture.rig.Rig;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,16 +18,19 @@ import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** That this commit causes no election rests on time, so the simulation's {@code LargeCommitTest} demands it. */
 class LargeTransactionTest {
     private static final int OBJECTS_PER_SHARE = 600;
     private static final int OBJECT_BYTES = 10 << 10;
 
+    /**
+     * The servers claim their heaps at the start, as {@code hawser server} does. A heap that grows can stop a whole server
+     * for seconds where new memory is slow to come, and an election is then right.
+     */
     @RegisterExtension
     static final Rig RIG = Rig.withoutWiretap(ClusterPlan.servers(3).groups(3).setting("memory", "1g"));
 
     @Test
-    void eighteenMegabytesOverThreeGroupsReachAWatcherWhole() {
+    void eighteenMegabytesOverThreeGroupsReachAWatcherWholeAndCauseNoElection() {
         Hawser planner = RIG.connect(RIG.server(1).address());
         Hawser console = RIG.connect(RIG.server(2).address());
         planner.open(RIG.shareNames());
@@ -39,6 +43,7 @@ class LargeTransactionTest {
                 firstSight.complete(snapshot);
             }
         }));
+        List<Integer> termsBefore = terms();
 
         run(planner, tx -> {
             for (int key = 0; key < OBJECTS_PER_SHARE; key++) {
@@ -54,6 +59,7 @@ class LargeTransactionTest {
             assertWhole(snapshot, manifests);
             return snapshot.unavailableShares().isEmpty();
         });
+        assertThat(terms()).isEqualTo(termsBefore);
     }
 
     private static void assertWhole(Snapshot snapshot, List<SharedMap<Integer, byte[]>> manifests) {
@@ -69,6 +75,10 @@ class LargeTransactionTest {
         return manifests.stream()
                 .filter(manifest -> !snapshot.unavailableShares().contains(manifest.share()))
                 .toList();
+    }
+
+    private static List<Integer> terms() {
+        return RIG.awaitSettled().groups().stream().map(GroupStatus::term).toList();
     }
 
     private static byte[] contents(int key) {
