@@ -12,4 +12,4 @@ Reports: issue 61. Harm: hang. State: fixed.
 
 **Cost.** An upgrade first waits for one small job. A cluster whose servers run but stay unready takes a minute for each to repair.
 
-**Test.** `StuckPodsTest`, and `ChartTest.everyChangeToThePodsIsCheckedAndGetsARepairJobOfItsOwn`.
+**Test.** `StuckPodsTest`, and `ChartTest.everyChangeToThePodsIsCheckedAndGetsARolloutJobOfItsOwn`.

@@ -3,3 +3,6 @@
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `BackupFileTest`, `RestorePointTest`, `MadeUpFolder` | They pass the new argument for closed shares | No assertion has changed |
+| `ChartTest` | It demands `OnDelete` in place of `partition: 0`, the probe `/serving?paths=whole`, no hook for a rollback, and the job's new name | Each is the exact new value. The old ones were the bugs |
+| `StuckPodsTest` | It runs `roll-out` in place of `replace-stuck-pods` | All cases and their expected deletions are the same |
+| `PartialCutTest` | It also demands that both ends of a cut say so | It only adds |

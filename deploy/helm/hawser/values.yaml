@@ -21,7 +21,7 @@ javaOptions: ""
 settings: {}
 
 storage:
-  # It cannot be changed later. To grow the volumes, edit their claims.
+  # The history takes what the data leaves of it. It cannot be changed later: to grow the volumes, edit their claims, and set history.size.
   size: 20Gi
   # The default is Kubernetes' default class. Choose an SSD, as every commit waits for an fsync.
   className: ""

@@ -64,12 +64,22 @@ securityContext:
 {{ divf (trimSuffix "m" $cpu | float64) (ternary 1000 1 (hasSuffix "m" $cpu)) | ceil | max 2 }}
 {{- end -}}
 
-{{/* The metadata of a part of check.yaml. It takes the context, and the part's place in the order of creation. */}}
+{{/* The history gets what the volume has left beside the data, which takes up to half of the heap and four times that on disk, and 2 GiB. */}}
+{{- define "hawser.historyMiB" -}}
+{{- $size := .Values.storage.size -}}
+{{- $unit := regexFind "[A-Za-z]*$" $size -}}
+{{- $bytes := get (dict "" 1 "M" 1e6 "G" 1e9 "T" 1e12 "Mi" 1048576 "Gi" 1073741824 "Ti" 1099511627776) $unit | required "Give storage.size in M, G, T, Mi, Gi or Ti." -}}
+{{- $volume := divf (mulf (trimSuffix $unit $size | float64) $bytes) 1048576 | int -}}
+{{ sub $volume (add (mul 2 (int .Values.heapMiB)) 2048) | max (div $volume 10) | min 32768 }}
+{{- end -}}
+
+{{/* The metadata of a part of check.yaml. It takes the context, and the part's place in the order of creation.
+A rollback has no check, as Helm would stay pending for good once that had failed. */}}
 {{- define "hawser.checkHook" -}}
 name: {{ include "hawser.name" (first .) }}-check
 labels: {{- include "hawser.labels" (first .) | nindent 2 }}
 annotations:
-  helm.sh/hook: pre-upgrade,pre-rollback
+  helm.sh/hook: pre-upgrade
   helm.sh/hook-weight: {{ last . | quote }}
   helm.sh/hook-delete-policy: before-hook-creation,hook-succeeded
   helm.sh/hook-output-log-policy: hook-failed

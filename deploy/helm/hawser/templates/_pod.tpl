@@ -43,6 +43,12 @@
             - {name: POD_DOMAIN, value: {{ include "hawser.domain" . | quote }}}
             # It is here and not in the shared configuration, so that it changes together with the pod's limit.
             - {name: POD_HEAP, value: {{ $heap }}m}
+            - name: POD_ZONE
+              valueFrom:
+                fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            {{- if not (contains "\nhistory.size =" (include "hawser.settings" (list "" .Values.settings))) }}
+            - {name: POD_HISTORY, value: {{ include "hawser.historyMiB" . }}m}
+            {{- end }}
             {{- if .Values.stopped }}
             - {name: HAWSER_STOPPED, value: "true"}
             # No server needs the memory, and a recovery does.
@@ -71,8 +77,9 @@
             timeoutSeconds: 6
             failureThreshold: 6
           {{- end }}
+          # The disruption budget goes by this. With a cut path the cluster needs the third server, so both ends count as down.
           readinessProbe:
-            httpGet: {path: /serving, port: monitor}
+            httpGet: {path: "/serving?paths=whole", port: monitor}
             # Before 1.34, Kubernetes ignores minReadySeconds for pods that start in parallel.
             initialDelaySeconds: 30
             periodSeconds: 2

@@ -1,4 +1,4 @@
-{{- /* Refuses an upgrade that would stop a cluster that serves. An image that cannot run fails here too, before any server has it. */}}
+{{- /* Refuses an upgrade whose restarts would have to wait. An image that cannot run fails here too, before any server has it. */}}
 {{- if not .Values.stopped }}
 {{- $name := include "hawser.name" . }}
 apiVersion: v1

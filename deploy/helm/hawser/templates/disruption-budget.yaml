@@ -1,4 +1,4 @@
-# Draining nodes takes one server at a time, and no ready one while another is not ready.
+# Drains and rollouts together take one server at a time, and no ready one while another is not ready.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

@@ -10,12 +10,10 @@ spec:
   replicas: {{ int .Values.servers }}
   # After a stop of all servers, none becomes ready until the others run too.
   podManagementPolicy: Parallel
-  # An update restarts one pod at a time, and waits until it has caught up.
+  # The job in rollout.yaml restarts the pods, since Kubernetes would stop one while another is down.
   updateStrategy:
-    type: RollingUpdate
-    # Without this, Kubernetes gives a deleted pod its old revision again until the rollout has reached it.
-    rollingUpdate: {partition: 0}
-  # This leaves time for leaderships and clients to return to a server before the next one stops.
+    type: OnDelete
+  # That job leaves this time for leaderships and clients to return to a server before the next one stops.
   minReadySeconds: 30
   selector:
     matchLabels: {{- include "hawser.selector" . | nindent 6 }}

@@ -30,7 +30,7 @@ import dev.hawser.cli.recover.RecoverCommand;
 import dev.hawser.cli.setup.CheckRolloutCommand;
 import dev.hawser.cli.setup.ClusterCommand;
 import dev.hawser.cli.setup.InitCommand;
-import dev.hawser.cli.setup.ReplaceStuckPodsCommand;
+import dev.hawser.cli.setup.RollOutCommand;
 import dev.hawser.cli.setup.SecurityCommand;
 import dev.hawser.cli.setup.ServerCommand;
 import dev.hawser.cli.transfer.ArchiveCommand;
@@ -67,7 +67,7 @@ public final class HawserCommand {
             SecurityCommand.class,
             RevokeCommand.class,
             CheckRolloutCommand.class,
-            ReplaceStuckPodsCommand.class,
+            RollOutCommand.class,
             StatusCommand.class,
             TopCommand.class,
             DrainCommand.class,

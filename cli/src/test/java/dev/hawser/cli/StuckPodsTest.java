@@ -12,9 +12,12 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The chart's two jobs, against a stand-in for Kubernetes' API. A pod's state is its revision and a word, such as old-ready. */
 @Timeout(120)
@@ -42,7 +46,10 @@ class StuckPodsTest {
     private final List<String> pods = new CopyOnWriteArrayList<>();
     private final List<String> deleted = new CopyOnWriteArrayList<>();
     private final AtomicInteger looks = new AtomicInteger();
+    private final List<String> evicted = new CopyOnWriteArrayList<>();
     private volatile String replacement = "";
+    private volatile int lastLook = LAST_LOOK;
+    private volatile Runnable beforeEachAnswer = () -> {};
 
     StuckPodsTest(@TempDir Path account) throws IOException {
         this.account = account;
@@ -75,7 +82,7 @@ class StuckPodsTest {
         pods.addAll(List.of(states.split(" ", -1)));
         this.replacement = replacement;
 
-        job("replace-stuck-pods", "--look-millis", 1).succeeded();
+        job("roll-out", "--look-millis", 1).succeeded();
 
         assertThat(String.join(" ", deleted)).as(story).isEqualTo(replaced);
     }
@@ -98,6 +105,48 @@ class StuckPodsTest {
         assertThat(deleted).isEmpty();
     }
 
+    /** Drains and faults take pods at any moment, also between the job's look and its eviction. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aRolloutEndsAndStopsNoReadyServerWhileAnotherIsDown(int seed) {
+        var random = new Random(seed);
+        pods.addAll(Collections.nCopies(3 + 2 * (seed % 2), "old-ready"));
+        replacement = "new-waiting";
+        lastLook = Integer.MAX_VALUE;
+        beforeEachAnswer = () -> {
+            int pod = random.nextInt(pods.size());
+            String revision = pods.get(pod).substring(0, 4);
+            pods.set(pod, revision + (random.nextInt(10) == 0 ? "running" : "ready"));
+        };
+
+        job("roll-out", "--look-millis", 1).succeeded();
+
+        assertThat(pods).allMatch(pod -> pod.startsWith("new"));
+        assertThat(deleted).as("deletions pass the budget by").isEmpty();
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 10));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "old-ready old-ready old-ready, new-ready, 2 1 0",
+        "old-ready old-ready old-ready, new-running, 2",
+        "old-running old-ready old-ready, new-ready, 0 2 1",
+        "missing old-ready new-ready, new-ready, ''",
+        "new-ready old-running old-running, new-ready, ''"
+    })
+    void aServerIsEvictedOnlyWhileAllOthersAreReady(String states, String replacement, String expected) {
+        pods.addAll(List.of(states.split(" ", -1)));
+        this.replacement = replacement;
+
+        job("roll-out", "--look-millis", 1).succeeded();
+
+        assertThat(String.join(" ", evicted)).isEqualTo(expected);
+        assertThat(deleted).isEmpty();
+    }
+
     @Test
     void anUpgradeThatRestartsNobodyIsNeverRefused() {
         pods.addAll(List.of("old-dead", "old-ready", "old-ready"));
@@ -116,7 +165,19 @@ class StuckPodsTest {
     private void answer(HttpExchange exchange) throws IOException {
         String path = exchange.getRequestURI().getPath();
         String body;
-        if (path.contains("statefulsets")) {
+        int status = 200;
+        beforeEachAnswer.run();
+        if (path.endsWith("/eviction")) {
+            int number = Integer.parseInt(path.replaceAll(".*-|/eviction", ""));
+            body = "{}";
+            if (IntStream.range(0, pods.size())
+                    .allMatch(other -> other == number || pods.get(other).endsWith("ready"))) {
+                evicted.add(String.valueOf(number));
+                pods.set(number, replacement);
+            } else {
+                status = 429;
+            }
+        } else if (path.contains("statefulsets")) {
             looks.incrementAndGet();
             body = SET.formatted(pods.size());
         } else {
@@ -125,11 +186,11 @@ class StuckPodsTest {
                 deleted.add(String.valueOf(number));
                 pods.set(number, replacement);
             }
-            body = podIn(looks.get() > LAST_LOOK ? "new-ready" : pods.get(number));
+            body = podIn(looks.get() > lastLook ? "new-ready" : pods.get(number));
         }
         // Without this, each answer would wait for a delayed acknowledgement.
         exchange.getResponseHeaders().add("Connection", "close");
-        exchange.sendResponseHeaders(body.isEmpty() ? 404 : 200, 0);
+        exchange.sendResponseHeaders(body.isEmpty() ? 404 : status, 0);
         exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
         exchange.close();
     }

@@ -27,9 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Renders the chart with Helm, and holds the result to Kubernetes' types and to the server's own configuration. */
 @SuppressWarnings("NullAway.Init")
@@ -89,11 +92,12 @@ class ChartTest {
         Container container = servers.getTemplate().getSpec().getContainers().get(0);
 
         assertThat(servers.getPodManagementPolicy()).isEqualTo("Parallel");
-        assertThat(servers.getUpdateStrategy().getRollingUpdate().getPartition())
-                .isZero();
+        assertThat(servers.getUpdateStrategy().getType())
+                .as("Kubernetes itself stops no pod")
+                .isEqualTo("OnDelete");
         assertThat(first(resources, Service.class).getSpec().getPublishNotReadyAddresses())
                 .isTrue();
-        assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/serving");
+        assertThat(container.getReadinessProbe().getHttpGet().getPath()).isEqualTo("/serving?paths=whole");
         assertThat(container.getLivenessProbe().getHttpGet().getPath()).isEqualTo("/health");
         var budget = first(resources, PodDisruptionBudget.class).getSpec();
         assertThat(budget.getMaxUnavailable().getIntVal()).isEqualTo(1);
@@ -138,6 +142,39 @@ class ChartTest {
                 .contains("8192m", "-XX:ActiveProcessorCount=3 ");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "|14336m",
+                "storage: {size: 1Ti}|32768m",
+                "storage: {size: 30G}|22466m",
+                "heapMiB: 16384|2048m",
+                "settings: {history: {size: 1g}}|"
+            })
+    void theHistoryFitsIntoTheVolumeAndTheServerLearnsItsZone(@Nullable String values, @Nullable String size)
+            throws IOException {
+        List<Object> resources = render(secured() + Objects.toString(values, ""));
+        List<EnvVar> variables = first(resources, StatefulSet.class)
+                .getSpec()
+                .getTemplate()
+                .getSpec()
+                .getContainers()
+                .get(0)
+                .getEnv();
+
+        assertThat(variables)
+                .filteredOn("name", "POD_HISTORY")
+                .map(EnvVar::getValue)
+                .isEqualTo(Stream.ofNullable(size).toList());
+        assertThat(variables)
+                .filteredOn("name", "POD_ZONE")
+                .map(zone -> zone.getValueFrom().getFieldRef().getFieldPath())
+                .containsExactly("metadata.labels['topology.kubernetes.io/zone']");
+        assertThat(first(resources, ConfigMap.class).getData().get("start"))
+                .contains("history.size=$POD_HISTORY", "zone=$POD_ZONE");
+    }
+
     @Test
     void aChangedSettingRestartsThePods() throws IOException {
         assertThat(podAnnotations(secured() + "settings: {log.level: debug}")).isNotEqualTo(podAnnotations(secured()));
@@ -177,7 +214,7 @@ class ChartTest {
 
     /** This renders as 'helm template' and an installation do. A rollback takes what its revision has rendered. */
     @Test
-    void everyChangeToThePodsIsCheckedAndGetsARepairJobOfItsOwn() throws IOException {
+    void everyChangeToThePodsIsCheckedAndGetsARolloutJobOfItsOwn() throws IOException {
         List<Object> resources = render(secured());
         Job check = job(resources, "hawser-check");
         String checksum = first(resources, StatefulSet.class)
@@ -185,7 +222,9 @@ class ChartTest {
                 .getAnnotations()
                 .get("checksum/pods");
 
-        assertThat(check.getMetadata().getAnnotations()).containsEntry("hook", "pre-upgrade,pre-rollback");
+        assertThat(check.getMetadata().getAnnotations())
+                .as("a failed hook would leave a rollback pending")
+                .containsEntry("hook", "pre-upgrade");
         assertThat(check.getSpec()
                         .getTemplate()
                         .getSpec()
@@ -193,10 +232,10 @@ class ChartTest {
                         .get(0)
                         .getCommand())
                 .containsExactly("hawser", "check-rollout", "port", "hawser", "--checksum", checksum);
-        assertThat(job(render(secured() + "heapMiB: 4096"), "hawser-repair")
+        assertThat(job(render(secured() + "heapMiB: 4096"), "hawser-rollout")
                         .getMetadata()
                         .getName())
-                .isNotEqualTo(job(resources, "hawser-repair").getMetadata().getName());
+                .isNotEqualTo(job(resources, "hawser-rollout").getMetadata().getName());
     }
 
     private static Job job(List<Object> resources, String prefix) {

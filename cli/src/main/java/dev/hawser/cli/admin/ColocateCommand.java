@@ -57,6 +57,13 @@ public final class ColocateCommand {
         }
 
         @Override
+        void confirm(Operator operator) {
+            if (operator.colocations().stream().noneMatch(item -> item.name().equals(name))) {
+                throw new IllegalStateException("Somebody has dropped the colocation '%s' meanwhile.".formatted(name));
+            }
+        }
+
+        @Override
         String conclusion(ClusterStatus status) {
             return "The shares are together.";
         }

@@ -9,12 +9,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Kubernetes stops the pod with the highest number whether or not the lower ones are ready, and a disruption budget has no say in that. */
+/** Tells an operator at once of an upgrade that {@link RollOutCommand} would have to put off. */
 @Command(
         name = "check-rollout",
         hidden = true,
         header =
-                "Fail if a rollout would stop a server that serves while another is down. The Helm chart runs this before an upgrade.")
+                "Fail if a rollout would have to wait for a pod that is down. The Helm chart runs this before an upgrade.")
 public final class CheckRolloutCommand extends PrintingCommand {
     @Mixin
     private final ServerPods servers = new ServerPods();
@@ -38,7 +38,7 @@ public final class CheckRolloutCommand extends PrintingCommand {
         if (!down.isEmpty()) {
             throw new IllegalStateException(
                     ("The cluster serves, but these pods are not ready: %s. Restarting another could stop it, so nothing has been"
-                                    + " changed. Bring them back first. To accept a pause at each restart, add --no-hooks.")
+                                    + " changed. Bring them back first. With --no-hooks, the restarts wait for them.")
                             .formatted(String.join(", ", down)));
         }
         out().println("The rollout will stop a ready server only while all others are ready.");

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,6 +28,9 @@ final class ServerPods {
 
     /** A pod that outlives its grace period by so much is on a dead node. */
     private static final Duration OVERDUE = Duration.ofSeconds(30);
+
+    /** The answer to an eviction that the budget forbids. */
+    private static final int TOO_MANY_REQUESTS = 429;
 
     @Parameters(index = "0", paramLabel = "NAMESPACE", description = "The namespace.")
     private String namespace = "";
@@ -45,11 +49,23 @@ final class ServerPods {
     /** A pod, whose object is missing between its deletion and its replacement. */
     record Pod(String name, JsonNode object, boolean isOutdated) {
         boolean isReady() {
-            return !isEnding()
-                    && object.at("/status/conditions").findParents("type").stream()
-                            .anyMatch(
-                                    condition -> condition.path("type").asText().equals("Ready")
-                                            && condition.path("status").asText().equals("True"));
+            return readySince().isPresent();
+        }
+
+        boolean hasBeenReadyFor(Duration time) {
+            return readySince()
+                    .filter(since -> !since.plus(time).isAfter(Instant.now()))
+                    .isPresent();
+        }
+
+        private Optional<Instant> readySince() {
+            return object.at("/status/conditions").findParents("type").stream()
+                    .filter(condition -> !isEnding()
+                            && condition.path("type").asText().equals("Ready")
+                            && condition.path("status").asText().equals("True"))
+                    .map(condition ->
+                            Instant.parse(condition.path("lastTransitionTime").asText(Instant.EPOCH.toString())))
+                    .findAny();
         }
 
         /** Tells whether its server has passed the startup probe, and has not exited since. */
@@ -93,8 +109,26 @@ final class ServerPods {
 
     /** Deletes that very pod, and none that has replaced it meanwhile. */
     void delete(Pod pod) throws IOException, InterruptedException {
-        Map<String, JsonNode> preconditions = Map.of("uid", pod.object.at("/metadata/uid"));
-        ask("DELETE", pathOf(pod.name), Json.write(Map.of("preconditions", preconditions)));
+        ask("DELETE", pathOf(pod.name), Json.write(optionsFor(pod)));
+    }
+
+    /** Does the same if the disruption budget allows it, and tells whether it did. */
+    boolean evict(Pod pod) throws IOException, InterruptedException {
+        Map<String, Object> eviction = Map.of(
+                "apiVersion",
+                "policy/v1",
+                "kind",
+                "Eviction",
+                "metadata",
+                Map.of("name", pod.name),
+                "deleteOptions",
+                optionsFor(pod));
+        return !ask("POST", pathOf(pod.name) + "/eviction", Json.write(eviction))
+                .isMissingNode();
+    }
+
+    private static Map<String, Object> optionsFor(Pod pod) {
+        return Map.of("preconditions", Map.of("uid", pod.object.at("/metadata/uid")));
     }
 
     private String pathOf(String pod) {
@@ -117,7 +151,8 @@ final class ServerPods {
         }
         HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
         if (reply.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
-                || reply.statusCode() == HttpURLConnection.HTTP_CONFLICT) {
+                || reply.statusCode() == HttpURLConnection.HTTP_CONFLICT
+                || (reply.statusCode() == TOO_MANY_REQUESTS && method.equals("POST"))) {
             return MissingNode.getInstance();
         } else if (reply.statusCode() >= HttpURLConnection.HTTP_MULT_CHOICE) {
             throw new IllegalStateException("Kubernetes refuses " + method + " " + path + ": " + reply.body());

@@ -358,6 +358,11 @@ public final class Server {
         return isReady() || (gateway != null && gateway.isReady() && (lostGroups() > 0 || goesRoundACut()));
     }
 
+    /** If not, the cluster needs the server by which this one reaches another, and that must not be restarted. Any thread may ask. */
+    public boolean hasWholePaths() {
+        return !paths.hasAnyWayRound();
+    }
+
     /** Its replicas may fall behind their leaders then, but its gateway reaches those by way of a third server. */
     private boolean goesRoundACut() {
         return !shutdown.hasBegun() && timeProblem().isEmpty() && paths.hasAnyWayRound();

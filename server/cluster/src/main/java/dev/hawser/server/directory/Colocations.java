@@ -3,6 +3,7 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.shares.IdRanges;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ public record Colocations(List<Colocation> all) {
     /** The answer to the command {@code colocations}. */
     public record Listing(List<Item> colocations) {}
 
-    /** A colocation, how many shares it has, and how many of those are in other groups. */
+    /** A colocation, how many shares it has, and how many of those are in other groups or on their way there. */
     public record Item(String name, List<String> patterns, int group, int shares, int elsewhere) {}
 
     public @Nullable Colocation of(String share) {
@@ -55,11 +56,13 @@ public record Colocations(List<Colocation> all) {
 
     public Listing listedIn(Directory directory) {
         List<Item> items = new ArrayList<>();
+        IdRanges leaving = directory.layout().splits().waiting();
         for (Colocation each : all) {
             int home = homeOf(each, directory.layout());
             List<ShareEntry> members = membersOf(each, directory.shares());
-            long elsewhere =
-                    members.stream().filter(share -> share.group() != home).count();
+            long elsewhere = members.stream()
+                    .filter(share -> share.group() != home || share.isMoving() || leaving.contains(share.id()))
+                    .count();
             items.add(new Item(each.name(), each.patterns(), home, members.size(), (int) elsewhere));
         }
         return new Listing(items);

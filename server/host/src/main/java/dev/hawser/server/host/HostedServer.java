@@ -129,6 +129,7 @@ public final class HostedServer {
                             world::isResponsive,
                             () -> server.isReady() && !admitsNobody.getAsBoolean(),
                             () -> server.isServing() && !admitsNobody.getAsBoolean(),
+                            server::hasWholePaths,
                             () -> admitsNobody.getAsBoolean() ? securityProblem.get() : server.timeProblem()));
         }
         return server;

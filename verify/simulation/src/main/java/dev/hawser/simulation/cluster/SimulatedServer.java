@@ -115,6 +115,10 @@ public final class SimulatedServer {
         return isUp() && running != null && running.isReady();
     }
 
+    public boolean hasWholePaths() {
+        return running != null && running.hasWholePaths();
+    }
+
     public boolean isServing() {
         return isUp() && running != null && running.isServing();
     }

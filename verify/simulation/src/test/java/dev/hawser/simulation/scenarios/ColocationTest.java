@@ -10,10 +10,13 @@ import dev.hawser.server.admin.ShareListing;
 import dev.hawser.server.directory.Colocation;
 import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,22 @@ class ColocationTest {
         operator = new Operator(story);
 
         assertThat(settledGroups()).containsOnly(3);
+    }
+
+    @Test
+    void aShareThatIsLeavingIsNotYetTogetherWithTheOthers() {
+        int home = Objects.requireNonNull(story.gateway().catalog().share("share0"))
+                .group();
+        Runnable mend = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToGroup.AskPiece);
+        operator.order("move", Order.forMove("share0", home % 3 + 1));
+
+        colocate("north", home, "share0");
+
+        assertThat(operator.status().movingShares()).hasSize(1);
+        assertThat(listed()).map(Colocations.Item::elsewhere).containsExactly(1);
+        mend.run();
+        operator.awaitStatus(ClusterStatus::settled);
+        assertThat(listed()).map(Colocations.Item::elsewhere).containsExactly(0);
     }
 
     @Test

@@ -58,6 +58,10 @@ class PartialCutTest {
             story.passMillis(1_000);
             assertThat(story.cluster.servers()).allMatch(SimulatedServer::isServing);
         }
+        assertThat(story.cluster.servers())
+                .as("so no rollout stops the third")
+                .map(SimulatedServer::hasWholePaths)
+                .containsExactly(false, false, true);
     }
 
     @ParameterizedTest

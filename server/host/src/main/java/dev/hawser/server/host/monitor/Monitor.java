@@ -54,6 +54,7 @@ public final class Monitor implements AutoCloseable {
     private final SlowPage health;
     private final BooleanSupplier ready;
     private final BooleanSupplier serving;
+    private final BooleanSupplier hasWholePaths;
     private final Supplier<String> whyNotReady;
 
     /** The oldest first. */
@@ -76,11 +77,13 @@ public final class Monitor implements AutoCloseable {
             BooleanSupplier healthy,
             BooleanSupplier ready,
             BooleanSupplier serving,
+            BooleanSupplier hasWholePaths,
             Supplier<String> whyNotReady) {
         this.metrics = new SlowPage(() -> new Page(HttpResponseStatus.OK, metrics.get()));
         this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy", ""));
         this.ready = ready;
         this.serving = serving;
+        this.hasWholePaths = hasWholePaths;
         this.whyNotReady = whyNotReady;
         ChannelFactory<ServerChannel> listeners = Sockets::newListener;
         ChannelFuture bound = new ServerBootstrap()
@@ -124,13 +127,17 @@ public final class Monitor implements AutoCloseable {
         if (request.decoderResult().isFailure()) {
             return CompletableFuture.completedFuture(new Page(HttpResponseStatus.BAD_REQUEST, "this is not HTTP\n"));
         }
-        return switch (new QueryStringDecoder(request.uri()).rawPath()) {
+        var target = new QueryStringDecoder(request.uri());
+        return switch (target.rawPath()) {
             case "/metrics" -> metrics.get();
             case "/health" -> health.get();
             case "/ready" ->
                 CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready", whyNotReady.get()));
             case "/serving" ->
-                CompletableFuture.completedFuture(Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
+                CompletableFuture.completedFuture(
+                        target.rawQuery().equals("paths=whole") && !hasWholePaths.getAsBoolean()
+                                ? Page.ofCheck(false, "serving on whole paths", "see 'hawser status'")
+                                : Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
             default ->
                 CompletableFuture.completedFuture(
                         new Page(HttpResponseStatus.NOT_FOUND, "try /health, /ready, /serving or /metrics\n"));

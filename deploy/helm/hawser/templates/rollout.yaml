@@ -1,52 +1,55 @@
-{{- /* A rollout waits for each pod to be ready, which none can be while the cluster is down. This job replaces the others. */}}
+{{- /* This job replaces the outdated pods. It evicts them, so that the disruption budget counts them together with those of a drain. */}}
 {{- $name := include "hawser.name" . }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
-  name: {{ $name }}-repair
+  name: {{ $name }}-rollout
   labels: {{- include "hawser.labels" . | nindent 4 }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
 metadata:
-  name: {{ $name }}-repair
+  name: {{ $name }}-rollout
   labels: {{- include "hawser.labels" . | nindent 4 }}
 rules:
   - {apiGroups: [apps], resources: [statefulsets], resourceNames: [{{ quote $name }}], verbs: [get]}
+  {{- range $resource, $verbs := dict "pods" "get, delete" "pods/eviction" "create" }}
   - apiGroups: [""]
-    resources: [pods]
-    resourceNames: {{- range until (int .Values.servers) }}
+    resources: [{{ $resource }}]
+    resourceNames: {{- range until (int $.Values.servers) }}
       - {{ $name }}-{{ . }}
       {{- end }}
-    verbs: [get, delete]
+    verbs: [{{ $verbs }}]
+  {{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
 metadata:
-  name: {{ $name }}-repair
+  name: {{ $name }}-rollout
   labels: {{- include "hawser.labels" . | nindent 4 }}
-roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}-repair}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: {{ $name }}-rollout}
 subjects:
-  - {kind: ServiceAccount, name: {{ $name }}-repair, namespace: {{ quote .Release.Namespace }}}
+  - {kind: ServiceAccount, name: {{ $name }}-rollout, namespace: {{ quote .Release.Namespace }}}
 ---
 # It is no hook, since 'helm upgrade --wait' runs those only once the pods are ready. Its name changes with each revision, and under
 # 'helm template', which counts none, with each change to the pods.
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}-repair-{{ print .Release.Revision (include "hawser.podChecksum" .) | sha256sum | trunc 10 }}
+  name: {{ $name }}-rollout-{{ print .Release.Revision (include "hawser.podChecksum" .) | sha256sum | trunc 10 }}
   labels: {{- include "hawser.labels" . | nindent 4 }}
 spec:
-  activeDeadlineSeconds: 1800
+  # It waits for as long as a pod is down, and nothing else would finish its work.
+  backoffLimit: 1000
   template:
     spec:
-      serviceAccountName: {{ $name }}-repair
+      serviceAccountName: {{ $name }}-rollout
       restartPolicy: OnFailure
       {{- include "hawser.podPlace" . | nindent 6 }}
       containers:
-        - name: repair
+        - name: rollout
           {{- include "hawser.container" . | nindent 10 }}
-          command: [hawser, replace-stuck-pods, {{ quote .Release.Namespace }}, {{ quote $name }}]
+          command: [hawser, roll-out, {{ quote .Release.Namespace }}, {{ quote $name }}]
           resources:
             requests: {cpu: 100m, memory: 256Mi}
             limits: {memory: 256Mi}
