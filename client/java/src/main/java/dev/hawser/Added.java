@@ -7,14 +7,14 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Marks a field that older programs and older objects lack. It is not stored while it equals what a missing one is read as: zero, false,
- * empty, null, or the constructor's default. So older programs meet no unknown field until somebody gives it another value.
+ * Marks a field that older programs and older objects lack. It is not stored while it is what a missing one is read as: zero, false,
+ * empty or null. So older programs meet no unknown field until somebody gives it another value.
  *
  * <pre>{@code
  * record Box(String number, int weightKg, @Added boolean sealed) {}
  * }</pre>
  *
- * Objects that lack the field follow its default, so do not change that later.
+ * A record whose constructor, accessor or Kotlin default gives it another value is refused. Give such a default from a method of its own.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

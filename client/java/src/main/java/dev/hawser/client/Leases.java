@@ -140,7 +140,9 @@ final class Leases {
         @Override
         public boolean isHeld(ReadContext context) {
             ShareReader share = share(context);
-            boolean isOwn = share.get(note.entry()) != null && Arrays.equals(share.get(note.key()), note.object());
+            boolean isOwn = share.get(note.entry()) != null
+                    && Arrays.equals(share.get(note.key()), note.object())
+                    && !(share instanceof ShareWriter writer && writer.endsLease(note));
             if (isOwn && context instanceof Transaction tx) {
                 showToken(Raw.writer(tx, entry.target().asRemote()));
             }

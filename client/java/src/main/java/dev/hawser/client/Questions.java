@@ -10,13 +10,13 @@ import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.collections.Ranges;
-import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.remote.Fetcher;
+import dev.hawser.client.remote.MatchNotes;
 import dev.hawser.client.threads.Inbox;
 import dev.hawser.client.transaction.TransactionIds;
 import dev.hawser.client.view.Openings;
@@ -56,6 +56,7 @@ final class Questions {
     private final Requests requests;
     private final Openings openings;
     private final Views views;
+    private final MatchNotes matchNotes;
     private final Set<CompletableFuture<?>> unanswered = Collections.synchronizedSet(new LinkedHashSet<>());
 
     Questions(
@@ -73,6 +74,7 @@ final class Questions {
         this.connection = connection;
         this.requests = requests;
         this.openings = openings;
+        matchNotes = new MatchNotes(fetchSender(0));
     }
 
     CompletableFuture<List<Share>> open(List<String> names, boolean create) {
@@ -172,8 +174,7 @@ final class Questions {
         return ifSendable(
                         List.of(index),
                         () -> ask(number -> new ToGateway.Find(number, index, Slice.of(value)), ToProcess.Hits.class))
-                .thenApply(found ->
-                        found.hits().stream().<Match>map(StoredMatch::new).toList());
+                .thenCompose(found -> matchNotes.addTo(found.hits()));
     }
 
     /** Takes one or two forms. Answers of several moments cannot be joined, so two that are too large for one request give those of the first that has any. */

@@ -133,15 +133,26 @@ class KotlinTest {
     @Test
     fun `an added property is stored only once it leaves its default`() {
         data class First(val kg: Int)
-        data class Second(val kg: Int, @Added val tare: Int = kg / 10, @Added val note: String? = null)
+        data class Second(val kg: Int, @Added val tare: Int = 0, @Added val note: String? = null)
         val (older, newer) = share.map("added", First::class.java) to share.map("added", Second::class.java)
 
         hawser.run { tx -> newer.put(tx, "a", Second(500)) }
         hawser.run { tx -> older.put(tx, "a", older.require(tx, "a").copy(kg = 600)) }
-        hawser.run { tx -> newer.put(tx, "b", Second(500, tare = 0)) }
+        hawser.run { tx -> newer.put(tx, "b", Second(500, tare = 50)) }
 
-        assertThat(newer.values(hawser.snapshot())).containsExactly(Second(600, 60), Second(500, 0))
+        assertThat(newer.values(hawser.snapshot())).containsExactly(Second(600, 0), Second(500, 50))
         assertThatThrownBy { hawser.run { tx -> older.delete(tx, "b") } }.hasMessageContaining("[tare]")
+    }
+
+    @Test
+    fun `an added property has no default of its own`() {
+        data class Weighed(val kg: Int, @Added val tare: Int = kg / 10)
+        data class Held(val kg: Int, @Added val hold: String? = "customs")
+        data class Heavy(val kg: Int, @Added val tare: Int = kg / 1000)
+
+        assertThatThrownBy { share.map("x", Weighed::class.java) }.hasMessageContainingAll("Weighed.tare", "tareOrDefault()")
+        assertThatThrownBy { share.map("x", Held::class.java) }.hasMessageContaining("Held.hold")
+        assertThatThrownBy { hawser.run { tx -> share.map("x", Heavy::class.java).put(tx, "a", Heavy(9_000, 0)) } }.hasMessageContaining("Heavy.tare")
     }
 
     @Test

@@ -1,6 +1,8 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.ChangeSet;
 import dev.hawser.MappingException;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.ReadContext;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ByClass;
@@ -8,6 +10,8 @@ import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.Shape;
 import dev.hawser.client.raw.KeyNames;
 import dev.hawser.client.raw.KeyTypeCheck;
+import dev.hawser.client.raw.Raw;
+import dev.hawser.client.raw.ShareReader;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KeyForm;
@@ -30,6 +34,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Java class that can serve as a key, and how it is stored. A key is taken apart into strings, longs and UUIDs, which
@@ -99,42 +104,79 @@ final class KeyClass<K> {
                 partNames.isEmpty() ? null : new KeyNames(collection, formIn(collection), type, partNames));
     }
 
-    /** Throws if a share's notes have its parts in another order. */
-    void requireNotedOrder(String share, CollectionKey collection, Pages notes) {
-        if (!partNames.isEmpty() && notes.size() > 0) {
-            new KeyNames(collection, formIn(collection), type, partNames).check(share, notes);
-        }
+    @SuppressWarnings("unchecked") // It is only given that key.
+    static KeyClass<Object> ofKey(Object key) {
+        Class<?> type = key instanceof Enum<?> constant ? constant.getDeclaringClass() : key.getClass();
+        return (KeyClass<Object>) of(type);
     }
 
-    /** Does what {@link #store} does, but throws if the entry is there only under another spelling of its time. It would look absent. */
+    /** Returns its keys in a collection, or throws if the share's note has their parts in another order. */
+    Keys checkedBy(StoredCollection collection, ShareReader share) {
+        collection.keyCheck.requireOrderOfParts(share);
+        return new Keys(collection.keys);
+    }
+
+    /** Does the same for the share as some changes leave it. If they are not about it, they have no key to read. */
+    Keys checkedBy(StoredCollection collection, ChangeSet changes) {
+        ShareReader after = Raw.after(changes, collection.share);
+        return after == null ? new Keys(collection.keys) : checkedBy(collection, after);
+    }
+
+    /** Does the same with a copy of a share's notes, which is null if the share was deleted before they could be fetched. */
+    Keys checkedBy(String share, CollectionKey collection, @Nullable Pages notes) {
+        if (!partNames.isEmpty()) {
+            if (notes == null) {
+                throw new NoSuchShareException(share);
+            }
+            new KeyNames(collection, formIn(collection), type, partNames).check(share, notes);
+        }
+        return new Keys(collection);
+    }
+
+    /** Returns the stored form of a key that is not yet used: a bound of what is to be fetched, or the target of a reference. Its use is checked. */
+    Key toCheckLater(CollectionKey collection, K key) {
+        return new Keys(collection).store(key);
+    }
+
+    /** Returns a key as it is stored, but throws if the entry is there only under another spelling of its time. It would look absent. */
     Key locate(StoredCollection collection, ReadContext context, K key) {
-        Key stored = store(collection.keys, key);
+        Keys keys = partNames.isEmpty()
+                ? new Keys(collection.keys)
+                : checkedBy(collection, Raw.reader(context, collection.share));
+        Key stored = keys.store(key);
         Key other = hasTime ? collection.reader(context).otherSpellingOf(stored) : null;
         if (other != null) {
-            var unused = in(collection.keys, other);
+            var unused = keys.at(other);
         }
         return stored;
     }
 
-    /** Returns the key under which the collection stores this one. */
-    Key store(CollectionKey collection, K key) {
-        Objects.requireNonNull(key, () -> "A key in '" + collection.name() + "' cannot be null.");
-        if (splitter instanceof Scalar scalar) {
-            return collection.keyOf(scalar.toPart().apply(key));
-        }
-        List<Object> parts = new ArrayList<>();
-        splitter.split(key, parts);
-        return collection.keyOf(parts);
-    }
+    /** Turns keys into bytes and back. Nothing else can, and only a check against the share's notes gives one of these. */
+    final class Keys {
+        private final CollectionKey collection;
 
-    /** Undoes {@link #store}. */
-    @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
-    K in(CollectionKey collection, Key stored) {
-        try {
-            return (K)
-                    splitter.join(formIn(collection).partsOf(collection, stored).iterator());
-        } catch (RuntimeException e) {
-            throw KeyTypeCheck.isNo(type, stored, e);
+        private Keys(CollectionKey collection) {
+            this.collection = collection;
+        }
+
+        Key store(K key) {
+            Objects.requireNonNull(key, () -> "A key in '" + collection.name() + "' cannot be null.");
+            if (splitter instanceof Scalar scalar) {
+                return collection.keyOf(scalar.toPart().apply(key));
+            }
+            List<Object> parts = new ArrayList<>();
+            splitter.split(key, parts);
+            return collection.keyOf(parts);
+        }
+
+        @SuppressWarnings("unchecked") // The class of a primitive cannot cast its own box.
+        K at(Key stored) {
+            try {
+                return (K) splitter.join(
+                        formIn(collection).partsOf(collection, stored).iterator());
+            } catch (RuntimeException e) {
+                throw KeyTypeCheck.isNo(type, stored, e);
+            }
         }
     }
 

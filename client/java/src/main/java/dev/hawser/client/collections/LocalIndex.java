@@ -38,7 +38,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         reader.dependOn(map.keys.range());
         Map<K, V> entries = new LinkedHashMap<>();
         for (Key stored : lookUp(reader.pages(), attribute, Integer.MAX_VALUE, true)) {
-            K key = map.keyAt(stored);
+            K key = map.keysIn(reader).at(stored);
             entries.put(key, map.require(context, key));
         }
         return ReadOnly.map(entries);
@@ -55,7 +55,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
             lookUp(reader.pages(), attribute, 0, true);
             return null;
         }
-        K key = map.keyAt(found.get(0));
+        K key = map.keysIn(reader).at(found.get(0));
         return Map.entry(key, map.require(context, key));
     }
 
@@ -65,7 +65,8 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         reader.dependOn(map.keys.range());
         projection.moveTo(reader.pages());
         Map<K, MappingException> failures = new LinkedHashMap<>();
-        projection.unreadable.forEach((key, failure) -> failures.put(map.keyAt(key), failure));
+        projection.unreadable.forEach(
+                (key, failure) -> failures.put(map.keysIn(reader).at(key), failure));
         return ReadOnly.map(failures);
     }
 

@@ -164,7 +164,7 @@ public final class LocalTable<K, V> implements Table<K, V> {
         return page.stream()
                 .map(row -> {
                     StoredMap<K, V> map = maps.get(row.map);
-                    K key = map.keyAt(row.key);
+                    K key = map.keysIn(map.reader(context)).at(row.key);
                     return new Row<>(map, key, map.require(context, key));
                 })
                 .toList();

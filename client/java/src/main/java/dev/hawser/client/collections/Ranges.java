@@ -42,7 +42,7 @@ public final class Ranges {
         record Use(String collection, KeyClass<Object> keys) {}
         return ranges.stream()
                 .flatMap(range -> Stream.ofNullable(range.from() != null ? range.from() : range.to())
-                        .map(bound -> new Use(range.collection(), classOf(bound))))
+                        .map(bound -> new Use(range.collection(), KeyClass.ofKey(bound))))
                 .filter(use -> use.keys.hasOwnForm())
                 .distinct()
                 .flatMap(use -> kindsWith(use.keys.stored()).stream()
@@ -64,18 +64,18 @@ public final class Ranges {
         List<Key> bounds = new ArrayList<>(List.of(namesakes.from()));
         Object bound = range.from() != null ? range.from() : range.to();
         if (bound != null) {
-            KeyType type = classOf(bound).stored();
-            if (range.to() != null && classOf(range.to()).stored() != type) {
+            KeyType type = KeyClass.ofKey(bound).stored();
+            if (range.to() != null && KeyClass.ofKey(range.to()).stored() != type) {
                 throw new IllegalArgumentException("The bounds of " + range + " must be of one type.");
             }
             for (CollectionKind kind : kindsWith(type)) {
                 CollectionKey keys = CollectionKey.of(range.collection(), kind);
                 Key from = range.from() == null
                         ? keys.prefix()
-                        : classOf(range.from()).store(keys, range.from());
+                        : KeyClass.ofKey(range.from()).toCheckLater(keys, range.from());
                 Key to = range.to() == null
                         ? keys.range().to()
-                        : classOf(range.to()).store(keys, range.to());
+                        : KeyClass.ofKey(range.to()).toCheckLater(keys, range.to());
                 if (from.compareTo(to) > 0) {
                     throw new IllegalArgumentException(range + " ends before it starts.");
                 }
@@ -84,11 +84,5 @@ public final class Ranges {
         }
         bounds.add(namesakes.to());
         return bounds;
-    }
-
-    @SuppressWarnings("unchecked") // It is only given that key.
-    private static KeyClass<Object> classOf(Object key) {
-        Class<?> type = key instanceof Enum<?> constant ? constant.getDeclaringClass() : key.getClass();
-        return (KeyClass<Object>) KeyClass.of(type);
     }
 }

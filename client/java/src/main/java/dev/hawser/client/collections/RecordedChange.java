@@ -40,20 +40,18 @@ public record RecordedChange(
 
     /** Takes a key of any class, or its text. */
     public boolean hasKey(Object wanted) {
-        return wanted instanceof String text ? hasText(text) : hasKey(wanted.getClass(), wanted);
+        return wanted instanceof String text ? hasText(text) : hasKey(KeyClass.ofKey(wanted), wanted);
     }
 
     /** Returns a text that holds each stored part of a key which {@link #hasKey} takes. */
     public static String textHolding(Object wanted) {
-        return wanted instanceof String text
-                ? text
-                : partsOf(wanted.getClass(), wanted).toString();
+        return wanted instanceof String text ? text : partsOf(wanted).toString();
     }
 
-    private static <K> List<?> partsOf(Class<K> type, Object wanted) {
-        KeyClass<K> keys = KeyClass.of(type);
+    private static List<?> partsOf(Object wanted) {
+        KeyClass<Object> keys = KeyClass.ofKey(wanted);
         var any = CollectionKey.of("k", CollectionKind.mapOf(keys.stored()));
-        return any.partsOf(keys.store(any, type.cast(wanted)));
+        return any.partsOf(keys.toCheckLater(any, wanted));
     }
 
     /** The letters of a UUID may be capitals. */
@@ -83,13 +81,9 @@ public record RecordedChange(
         }
     }
 
-    private <K> boolean hasKey(Class<K> type, Object wanted) {
-        KeyClass<K> keys = KeyClass.of(type);
-        if (keys.stored() != owner.kind().keyType()) {
-            return false;
-        }
-        keys.requireNotedOrder(share, owner, keyNotes);
-        return keys.store(owner, type.cast(wanted)).equals(stored);
+    private boolean hasKey(KeyClass<Object> keys, Object wanted) {
+        return keys.stored() == owner.kind().keyType()
+                && keys.checkedBy(share, owner, keyNotes).store(wanted).equals(stored);
     }
 
     @Override
@@ -117,9 +111,7 @@ public record RecordedChange(
 
     @Override
     public <K> K key(Class<K> type) {
-        KeyClass<K> keys = KeyClass.of(type);
-        keys.requireNotedOrder(share, owner, keyNotes);
-        return keys.in(owner, stored);
+        return KeyClass.of(type).checkedBy(share, owner, keyNotes).at(stored);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.hawser.client.raw.ShareIdentity;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Effects;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKind;
@@ -63,15 +64,15 @@ public final class StoredCounter extends StoredCollection implements SharedCount
     private void guardAdd(ShareWriter share, long amount) {
         BigInteger total = BigInteger.valueOf(amount);
         List<Write> earlier = share.writesTo(keys.prefix());
-        for (int i = earlier.size() - 1; i >= 0; i--) {
-            if (earlier.get(i) instanceof Change.Add add) {
-                total = total.add(BigInteger.valueOf(add.delta()));
-            } else if (earlier.get(i) instanceof Change.Put set) {
-                if (!startingFrom(total).holdsFor(set.object())) {
+        for (Write write : earlier) {
+            if (!(write instanceof Change.Add add)) {
+                // Any other write makes the count known, whatever it was before.
+                if (!startingFrom(BigInteger.valueOf(amount)).holdsFor(Effects.objectAfter(earlier, null))) {
                     share.guard(impossible());
                 }
                 return;
             }
+            total = total.add(BigInteger.valueOf(add.delta()));
         }
         share.guard(startingFrom(total));
     }

@@ -55,7 +55,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Map<K, V> getAll(ReadContext context, Collection<? extends K> wanted) {
-        reader(context).loadAll(wanted.stream().map(this::store).toList());
+        ShareReader reader = reader(context);
+        reader.loadAll(wanted.stream().map(keysIn(reader)::store).toList());
         Map<K, V> entries = new LinkedHashMap<>();
         for (K key : wanted) {
             V value = get(context, key);
@@ -99,16 +100,17 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     @Override
     public <T> boolean moveTo(Transaction tx, K key, SharedMap<T, V> target, T targetKey) {
         StoredMap<T, V> other = (StoredMap<T, V>) target;
-        byte[] object = reader(tx).get(locate(tx, key));
+        Key departure = locate(tx, key);
+        byte[] object = reader(tx).get(departure);
         if (object == null) {
             return false;
         }
         Key arrival = other.locate(tx, targetKey);
-        if (other.share.equals(share) && arrival.equals(store(key))) {
+        if (other.share.equals(share) && arrival.equals(departure)) {
             return true;
         }
         other.requireVacant(tx, arrival, "delete");
-        writer(tx).write(new Change.Delete(store(key)));
+        writer(tx).write(new Change.Delete(departure));
         other.adder(tx).write(new Change.Put(arrival, object));
         return true;
     }
@@ -128,12 +130,13 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
             throw new IllegalArgumentException("A scan's limit cannot be negative, as " + limit + " is.");
         }
         ShareReader reader = reader(context);
-        Key start = from == null ? keys.prefix() : store(from);
-        Key end = to == null ? keys.range().to() : store(to);
+        KeyClass<K>.Keys own = keysIn(reader);
+        Key start = from == null ? keys.prefix() : own.store(from);
+        Key end = to == null ? keys.range().to() : own.store(to);
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
             for (var entry : reader.select(new Selection(new KeyRange(start, end), limit, backwards))) {
-                entries.put(keyAt(entry.getKey()), mapper.read(reader, entry.getKey(), entry.getValue()));
+                entries.put(own.at(entry.getKey()), mapper.read(reader, entry.getKey(), entry.getValue()));
             }
         }
         return ReadOnly.map(entries);
@@ -141,7 +144,8 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<K> keys(ReadContext context) {
-        return collect(context, keys.range(), (key, object) -> keyAt(key));
+        KeyClass<K>.Keys own = keysIn(reader(context));
+        return collect(context, keys.range(), (key, object) -> own.at(key));
     }
 
     @Override
@@ -157,7 +161,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public Ref<V> ref(K key) {
-        return new StoredRef<>(share, store(key), mapper.type(), keyCheck);
+        return new StoredRef<>(share, keyClass.toCheckLater(keys, key), mapper.type(), keyCheck);
     }
 
     @Override
@@ -167,14 +171,17 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
 
     @Override
     public List<K> changedKeys(ChangeSet changes) {
-        return changed(changes).stream().map(this::keyAt).toList();
+        return changed(changes).stream()
+                .map(keyClass.checkedBy(this, changes)::at)
+                .toList();
     }
 
     @Override
     public List<EntryChange<K, V>> changes(ChangeSet changes) {
+        KeyClass<K>.Keys own = keyClass.checkedBy(this, changes);
         return Raw.differences(checked(changes), share, keys.range()).stream()
                 .map(difference -> new EntryChange<K, V>(
-                        keyAt(difference.key()),
+                        own.at(difference.key()),
                         decodeIfPresent(difference.key(), difference.before()),
                         decodeIfPresent(difference.key(), difference.after()),
                         difference.wasInDoubt(),
@@ -204,11 +211,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         return keyClass.locate(this, context, key);
     }
 
-    private Key store(K key) {
-        return keyClass.store(keys, key);
-    }
-
-    K keyAt(Key stored) {
-        return keyClass.in(keys, stored);
+    KeyClass<K>.Keys keysIn(ShareReader reader) {
+        return keyClass.checkedBy(this, reader);
     }
 }

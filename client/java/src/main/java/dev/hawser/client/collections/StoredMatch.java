@@ -3,6 +3,7 @@ package dev.hawser.client.collections;
 import dev.hawser.MappingException;
 import dev.hawser.Match;
 import dev.hawser.Ref;
+import dev.hawser.client.copy.Pages;
 import dev.hawser.client.mapping.ObjectMapper;
 import dev.hawser.client.mapping.StoredRef;
 import dev.hawser.client.raw.ShareIdentity;
@@ -11,9 +12,14 @@ import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Json;
 import dev.hawser.kernel.values.Values;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** The one kind of {@link Match}. */
-public record StoredMatch(Hit hit) implements Match {
+/**
+ * The one kind of {@link Match}.
+ *
+ * @param keyNotes its share's note on its key, or null if that could not be fetched
+ */
+public record StoredMatch(Hit hit, @Nullable Pages keyNotes) implements Match {
     @Override
     public String share() {
         return hit.share();
@@ -34,7 +40,7 @@ public record StoredMatch(Hit hit) implements Match {
         if (KeyClass.of(type).stored() != collection().kind().keyType()) {
             throw new MappingException("The key of " + this + " is no " + type.getSimpleName() + ".");
         }
-        return KeyClass.of(type).in(collection(), hit.key());
+        return KeyClass.of(type).checkedBy(share(), collection(), keyNotes).at(hit.key());
     }
 
     @Override
@@ -50,6 +56,16 @@ public record StoredMatch(Hit hit) implements Match {
     @Override
     public <V> Ref<V> ref(Class<V> type) {
         return new StoredRef<>(new ShareIdentity(share(), hit.generation()), hit.key(), type);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof StoredMatch that && hit.equals(that.hit);
+    }
+
+    @Override
+    public int hashCode() {
+        return hit.hashCode();
     }
 
     @Override

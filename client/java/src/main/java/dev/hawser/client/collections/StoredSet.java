@@ -37,7 +37,8 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
 
     @Override
     public List<E> elements(ReadContext context) {
-        return collect(context, keys.range(), (key, object) -> elementClass.in(keys, key));
+        KeyClass<E>.Keys own = elementClass.checkedBy(this, reader(context));
+        return collect(context, keys.range(), (key, object) -> own.at(key));
     }
 
     @Override
@@ -47,7 +48,9 @@ public final class StoredSet<E> extends StoredCollection implements SharedSet<E>
 
     @Override
     public List<E> changedElements(ChangeSet changes) {
-        return changed(changes).stream().map(key -> elementClass.in(keys, key)).toList();
+        return changed(changes).stream()
+                .map(elementClass.checkedBy(this, changes)::at)
+                .toList();
     }
 
     private Key locate(ReadContext context, E element) {

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
+import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
@@ -30,6 +32,15 @@ interface Codec {
     /** Returns what a field of this type is read as when the stored object lacks it. */
     default @Nullable Object whenMissing() {
         return whenNull();
+    }
+
+    /** Tells whether a stored value may be one of this type, and leaves no mark of having met it. */
+    default boolean mayHold(Slice stored) {
+        try {
+            return decodeNullable(stored) != null;
+        } catch (MalformedException | MappingException other) {
+            return false;
+        }
     }
 
     /** Returns whether a field that is null can be left out. */

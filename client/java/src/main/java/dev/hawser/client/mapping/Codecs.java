@@ -22,7 +22,7 @@ import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
-final class Codecs {
+public final class Codecs {
     private static final List<Class<?>> GENERIC_TYPES =
             List.of(List.class, Set.class, Map.class, Optional.class, Ref.class);
 
@@ -36,6 +36,23 @@ final class Codecs {
 
     static Codec of(Class<?> type) {
         return new Codecs().build(type, "the collection's value");
+    }
+
+    /** Returns the class by which a value is mapped. A zone, a constant with a body or a converted interface has another as its own. */
+    public static Class<?> classOf(Object value) {
+        Class<?> own = value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+        Class<?> mapped = withSupertypes(own)
+                .filter(type -> ScalarCodec.of(type) != null || Converter.of(type) != null)
+                .findFirst()
+                .orElse(own);
+        return mapped == own || own.isEnum() || Shape.of(own) != null ? own : mapped;
+    }
+
+    private static Stream<Class<?>> withSupertypes(Class<?> type) {
+        return Stream.concat(
+                Stream.of(type),
+                Stream.concat(Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+                        .flatMap(Codecs::withSupertypes));
     }
 
     /** Returns the mappings of all records that values of these mappings can be or hold. */

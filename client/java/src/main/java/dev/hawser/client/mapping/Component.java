@@ -8,6 +8,7 @@ import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +18,23 @@ import org.jspecify.annotations.Nullable;
  * @param field the name under which it is stored
  * @param storedName the same in UTF-8
  * @param position its place among the constructor's parameters, or -1 if it is none of them
+ * @param leftOutAs the encoded value at which an added field is not stored, or null if it is not added
  */
-record Component(Shape.Property property, String field, byte[] storedName, int position, Codec codec) {
+record Component(
+        Shape.Property property,
+        String field,
+        byte[] storedName,
+        int position,
+        Codec codec,
+        byte @Nullable [] leftOutAs) {
     Component(Shape.Property property, int position, Codec codec) {
-        this(property, property.storedAs(), property.storedAs().getBytes(StandardCharsets.UTF_8), position, codec);
+        this(
+                property,
+                property.storedAs(),
+                property.storedAs().getBytes(StandardCharsets.UTF_8),
+                position,
+                codec,
+                property.isAdded() ? codec.encodeNullable(codec.whenMissing()) : null);
     }
 
     String name() {
@@ -29,7 +43,18 @@ record Component(Shape.Property property, String field, byte[] storedName, int p
 
     /** Returns whether the encoded value is stored by leaving the field out. If that would give a default, null is stored. */
     boolean omits(byte[] value) {
-        return codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value));
+        return Arrays.equals(value, leftOutAs)
+                || (codec.omitsNull() && !property.hasDefault() && Tag.NULL.marks(Slice.of(value)));
+    }
+
+    /** Tells whether this version leaves out a value that is not null, so that a missing field is no sign of null or of an older version. */
+    boolean leavesOutAValue() {
+        return leftOutAs != null && !Tag.NULL.marks(Slice.of(leftOutAs));
+    }
+
+    /** Tells whether an added field is zero, false, empty or null in a record. */
+    boolean holdsPlainValueIn(Object record) {
+        return Arrays.equals(codec.encodeNullable(property.in(record)), leftOutAs);
     }
 
     /** Returns whether the stored field has something that is lost unless it is kept on purpose. */
@@ -96,9 +121,15 @@ record Component(Shape.Property property, String field, byte[] storedName, int p
                 && (!omits(Values.NULL) || (property.type() instanceof Class<?> type && type.isPrimitive()));
     }
 
-    /** Returns whether a missing one would pass for zero, false or empty, though this version never leaves it out. */
-    boolean isMadeUpIfMissing() {
-        return isAlwaysStored() && !property.hasDefault();
+    /**
+     * Tells whether this field, which is missing, may be one of the unknown ones under another name. Nothing in an object shows whether a
+     * field was null or has been renamed, so only a declaration can excuse it.
+     */
+    boolean mayBeAnyOf(List<Slice> unknown) {
+        return !property.nullable()
+                && !property.isAdded()
+                && !property.hasDefault()
+                && unknown.stream().anyMatch(value -> isAlwaysStored() || codec.mayHold(value));
     }
 
     /** Throws if the field, which has no value, must have one. */

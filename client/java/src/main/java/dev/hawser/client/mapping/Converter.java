@@ -51,6 +51,12 @@ public record Converter(
         return form == null || form.stored == type ? null : form;
     }
 
+    /** Returns the class in whose form a class is stored, which is mostly itself. */
+    static Class<?> storedClassOf(Class<?> type) {
+        Converter converter = of(type);
+        return converter == null ? type : storedClassOf(converter.stored);
+    }
+
     /** Returns the class's mapping, or null if it is stored as a record. */
     @Nullable
     Codec scalarCodec() {

@@ -65,6 +65,11 @@ final class EnumCodec implements Codec {
         return standIn;
     }
 
+    @Override
+    public boolean mayHold(Slice stored) {
+        return Tag.STRING.marks(stored) && byName.containsKey(Values.toString(stored));
+    }
+
     /** A stored {@code UNKNOWN} counts too once that is a stand-in, so that the record which holds it can still be written back. */
     @Override
     public boolean hides(Slice stored) {

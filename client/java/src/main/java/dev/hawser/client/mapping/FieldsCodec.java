@@ -34,6 +34,11 @@ interface FieldsCodec extends Codec {
     }
 
     @Override
+    default boolean mayHold(Slice stored) {
+        return Tag.RECORD.marks(stored);
+    }
+
+    @Override
     default boolean hides(Slice stored) {
         return Tag.RECORD.marks(stored) && hidesInFields(Tag.RECORD.payload(stored));
     }

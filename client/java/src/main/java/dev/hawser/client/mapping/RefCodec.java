@@ -9,6 +9,7 @@ record RefCodec(Class<?> target) implements Codec {
     @Override
     public byte[] encode(Object value, Encoding encoding) {
         StoredRef<?> ref = (StoredRef<?>) value;
+        encoding.noteReference(ref);
         return new Reference(ref.share(), ref.target().generation(), ref.storedKey()).encode();
     }
 

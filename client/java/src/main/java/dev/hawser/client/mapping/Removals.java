@@ -80,6 +80,7 @@ final class Removals {
         if (!encoding.hasCopiedHiddenParts()) {
             return;
         }
+        encoding.plainCopies().forEach(RunRecords.of(share.run())::noteStored);
         RecordVisitor counter = (type, record) -> {
             if (type == null || type.hiddenIn(record).length > 0) {
                 RunRecords.of(share.run()).noteStored(record);

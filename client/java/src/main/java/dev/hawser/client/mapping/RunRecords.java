@@ -1,6 +1,7 @@
 package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
+import dev.hawser.ReadContext;
 import dev.hawser.client.raw.RunScope;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.values.Values;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one run of a transaction has done with records, which is judged when its body returns. For one thread.
@@ -19,6 +21,8 @@ import java.util.function.Supplier;
  * are counted, so each one that is stored excuses the removal of one. A changed copy counts as the record that it was made from.
  */
 final class RunRecords {
+    final @Nullable ReadContext transaction;
+
     /** The families of which the run has tried to store a built record. */
     private final List<ReadRecords> built = new ArrayList<>(2);
 
@@ -42,6 +46,10 @@ final class RunRecords {
             }
             return root;
         }
+    }
+
+    RunRecords(@Nullable ReadContext transaction) {
+        this.transaction = transaction;
     }
 
     static RunRecords of(RunScope run) {

@@ -98,7 +98,7 @@ final class SealedCodec implements FieldsCodec {
         return Values.ofPairs(Tag.RECORD, fields);
     }
 
-    private static @Nullable String nameIn(Slice fields) {
+    static @Nullable String nameIn(Slice fields) {
         Slice name = new FieldCursor(fields).advanceTo(STORED_TYPE_FIELD);
         return name != null && Tag.STRING.marks(name) ? Values.toString(name) : null;
     }

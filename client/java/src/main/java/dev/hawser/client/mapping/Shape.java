@@ -87,6 +87,11 @@ public record Shape(Class<?> type, List<Property> properties, Builder builder, b
         Object build(@Nullable Object[] arguments) throws Throwable;
     }
 
+    @Nullable
+    Object[] argumentsOf(Object instance) {
+        return properties.stream().map(property -> property.in(instance)).toArray();
+    }
+
     /** Builds an instance from stored values, in the order of the properties. */
     public Object build(@Nullable Object[] arguments) {
         try {

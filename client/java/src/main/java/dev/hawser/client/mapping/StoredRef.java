@@ -1,6 +1,7 @@
 package dev.hawser.client.mapping;
 
 import dev.hawser.MappingException;
+import dev.hawser.NoSuchShareException;
 import dev.hawser.ReadContext;
 import dev.hawser.Ref;
 import dev.hawser.Transaction;
@@ -27,6 +28,17 @@ public record StoredRef<T>(
     /** Returns the target's share, or throws if its map has another type of key. */
     public ShareReader reader(ReadContext context) {
         return keyCheck().toRead(Raw.reader(context, target.asRemote()));
+    }
+
+    /** Throws if the map that made it has the parts of its keys in another order. A deleted share has no entry to mistake. */
+    void requireOrderOfParts(ReadContext context) {
+        try {
+            if (ofMap != null && ofMap.needsNote()) {
+                ofMap.requireOrderOfParts(Raw.reader(context, target.asRemote()));
+            }
+        } catch (NoSuchShareException deleted) {
+            // The reference leads nowhere.
+        }
     }
 
     private ShareWriter writer(Transaction tx) {

@@ -81,10 +81,10 @@ final class UpdateCompiler {
         return code.isEmpty();
     }
 
-    Program program(int ordinal) {
+    Program program(int ordinal, boolean canLeaveOut) {
         NavigableMap<byte[], Program.Field> fields = new TreeMap<>(Arrays::compareUnsigned);
         for (String name : names) {
-            Program.Field field = declare(record.component(name));
+            Program.Field field = declare(record.component(name), canLeaveOut);
             fields.put(field.name(), field);
         }
         for (Instruction it : code) {
@@ -111,7 +111,7 @@ final class UpdateCompiler {
                 : record.component(name).storedName();
     }
 
-    private Program.Field declare(Component component) {
+    private Program.Field declare(Component component, boolean canLeaveOut) {
         Type declared = component.property().type();
         FieldType type = TYPES.get(
                 declared instanceof ParameterizedType generic
@@ -124,7 +124,8 @@ final class UpdateCompiler {
                             + ", or return it, as it is a " + declared.getTypeName()
                             + ". That takes an integer, a double, a BigDecimal, an Instant or a Duration.");
         }
-        WhenAbsent plain = component.codec().whenMissing() instanceof Number ? WhenAbsent.ZERO : WhenAbsent.NULL;
+        WhenAbsent zero = canLeaveOut && component.property().isAdded() ? WhenAbsent.LEFT_OUT_ZERO : WhenAbsent.ZERO;
+        WhenAbsent plain = component.codec().whenMissing() instanceof Number ? zero : WhenAbsent.NULL;
         return new Program.Field(
                 component.storedName(),
                 type,

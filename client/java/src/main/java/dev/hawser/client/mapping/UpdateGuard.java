@@ -85,7 +85,7 @@ final class UpdateGuard {
     /** An update can repair a record that cannot be read as a whole. Its guarded fields are then decoded by themselves. */
     private boolean holdsFor(Component component, @Nullable Object expected, byte[] object, @Nullable Object read) {
         Slice field = Fields.find(object, component.field());
-        if (expected == null && (field == null || Tag.NULL.marks(field))) {
+        if (expected == null && (field == null ? !component.leavesOutAValue() : Tag.NULL.marks(field))) {
             return true;
         }
         Codec codec = component.codec();

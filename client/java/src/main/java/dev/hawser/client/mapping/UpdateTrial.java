@@ -17,8 +17,13 @@ record UpdateTrial(ShareWriter share, Key key, RecordCodec record, Function<byte
         if (record.takesAnyValues() || share.hasRead(key)) {
             return;
         }
-        byte[] object = share.look(key, any -> true);
-        if (object != null && rejectionOf(update.apply(object)) != null && isReadable(object)) {
+        boolean isFirstWrite = share.leavesGuardToLeader(key);
+        byte[] likely = isFirstWrite ? share.likelyAtLeader(key) : null;
+        byte[] object = likely != null ? likely : share.look(key, any -> true);
+        if (object == null && isFirstWrite) {
+            // The object may be newer than the copy. A read would wait for the view, but a denial brings it at once.
+            share.askAbout(key, any -> true);
+        } else if (object == null || (rejectionOf(update.apply(object)) != null && isReadable(object))) {
             share.dependOn(key);
         }
     }

@@ -1,7 +1,10 @@
 package dev.hawser.client.raw;
 
+import dev.hawser.ReadContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +18,22 @@ public final class RunScope {
     /** Is null unless the run is a transaction's. */
     final @Nullable Supplier<Assumptions> assumptions;
 
+    private final @Nullable ReadContext context;
+    private final IntPredicate speaks;
+
     public RunScope() {
-        this(null);
+        this(null, null, version -> false);
     }
 
-    public RunScope(@Nullable Supplier<Assumptions> assumptions) {
+    public RunScope(@Nullable Supplier<Assumptions> assumptions, @Nullable ReadContext context, IntPredicate speaks) {
         this.assumptions = assumptions;
+        this.context = context;
+        this.speaks = speaks;
+    }
+
+    /** Tells whether the cluster has reached a version of the protocol. */
+    public boolean speaks(int version) {
+        return speaks.test(version);
     }
 
     /** Returns the results of the run's updates that return values, in the order of those. */
@@ -40,9 +53,9 @@ public final class RunScope {
         return result;
     }
 
-    /** Returns what it holds, which is made on first use. */
-    public <T> T get(Class<T> type, Supplier<T> maker) {
-        held = held == null ? maker.get() : held;
+    /** Returns what it holds, which is made on first use from the transaction, if the run has one. */
+    public <T> T get(Class<T> type, Function<@Nullable ReadContext, T> maker) {
+        held = held == null ? maker.apply(context) : held;
         return type.cast(held);
     }
 }

@@ -14,6 +14,7 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.KnownFields;
+import dev.hawser.kernel.values.LeaseNote;
 import dev.hawser.kernel.values.TimeSpellings;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,6 +51,9 @@ public final class ShareWriter implements ShareReader {
 
     /** Whether some write is to a queue or list, and so changes keys that it does not name. */
     private boolean writesUnnamedKeys;
+
+    /** The orders of the lists in which it places or removes elements. */
+    private Set<KeyRange> editedOrders = Set.of();
 
     private @Nullable Preview preview;
     private OtherForms otherForms = OtherForms.NONE;
@@ -120,13 +124,9 @@ public final class ShareWriter implements ShareReader {
         if (remote == null) {
             return;
         }
-        for (int i = 0; writesUnnamedKeys && i < writes.size(); i++) {
-            // The preview of a place looks at the whole order.
-            if (writes.get(i) instanceof Write.Place || writes.get(i) instanceof Write.Unplace) {
-                KeyRange order = new ListOrder(writes.get(i).key()).keys();
-                if (order.overlaps(selection.range())) {
-                    fetch(remote, Selection.of(order));
-                }
+        for (KeyRange order : editedOrders) {
+            if (order.overlaps(selection.range())) {
+                fetch(remote, Selection.of(order));
             }
         }
         fetch(remote, selection);
@@ -298,6 +298,16 @@ public final class ShareWriter implements ShareReader {
 
     @Override
     public void dependOn(Span span) {
+        for (KeyRange order : editedOrders) {
+            // The preview of a place rests on its element and its anchor, wherever in the order those are.
+            if (order.overlaps(Selection.of(span).range())) {
+                read(order);
+            }
+        }
+        read(span);
+    }
+
+    private void read(Span span) {
         if (remote != null) {
             load(Selection.of(span));
         }
@@ -331,13 +341,13 @@ public final class ShareWriter implements ShareReader {
         if (!isUnfetched(key)) {
             return peek(key);
         }
-        byte[] object = lookInBase(key, matters);
-        for (Write write : writesTo(key)) {
-            byte[] before = object;
-            Change change = Effects.changeOfNamedKey(write, same -> before);
-            object = change == null ? before : change.applyTo(before);
-        }
-        return object;
+        List<Write> own = List.copyOf(writesTo(key));
+        byte[] assumed = Effects.objectAfter(own, null);
+        // The run's writes may make an object matter that would not by itself.
+        return Effects.objectAfter(own, lookInBase(key, stored -> {
+            byte[] met = Effects.objectAfter(own, stored);
+            return met != null && !Arrays.equals(met, assumed) && matters.test(met);
+        }));
     }
 
     /** Does what {@link #look} does, but leaves out this run's writes. */
@@ -412,6 +422,12 @@ public final class ShareWriter implements ShareReader {
     public List<Write> writesTo(Key key) {
         int number = writtenKeys.find(key);
         return number < 0 ? List.of() : writesByKey.get(number);
+    }
+
+    /** Tells whether it has deleted a leased entry since it last wrote the note, which ends the lease. */
+    public boolean endsLease(LeaseNote note) {
+        return writesTo(note.entry()).stream().anyMatch(Change.Delete.class::isInstance)
+                && LeaseNote.endedBy(writes).contains(note.key());
     }
 
     private boolean hasWritten(Key key) {
@@ -520,6 +536,10 @@ public final class ShareWriter implements ShareReader {
         }
         writesByKey.get(number).add(write);
         writesUnnamedKeys |= write.changesAnOrder();
+        if (write instanceof Write.Place || write instanceof Write.Unplace) {
+            editedOrders = editedOrders.isEmpty() ? new LinkedHashSet<>() : editedOrders;
+            editedOrders.add(new ListOrder(write.key()).keys());
+        }
     }
 
     @Override

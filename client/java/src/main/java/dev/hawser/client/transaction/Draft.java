@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a body: its snapshot, and its private work on each share that it touches. */
@@ -83,9 +84,10 @@ final class Draft implements RawTransaction {
             Views views,
             OtherForms otherForms,
             Remotes remotes,
+            IntPredicate speaks,
             Consumer<String> onNewerShare) {
         this.remotes = remotes;
-        this.scope = new RunScope(() -> remotes.extracts().assumptions());
+        this.scope = new RunScope(() -> remotes.extracts().assumptions(), this, speaks);
         this.otherForms = otherForms;
         this.onNewerShare = onNewerShare;
         this.id = id;

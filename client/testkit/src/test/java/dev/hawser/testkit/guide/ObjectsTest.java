@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,9 +95,12 @@ class ObjectsTest {
     void ownersStayWithTheirBoxes() throws Exception {
         record OldBox(String number, int weightKg) {}
 
-        record NewBox(String number, int weightKg, @Added String owner) {
-            NewBox {
-                owner = Objects.requireNonNullElse(owner, "Harborline");
+        record NewBox(
+                String number,
+                int weightKg,
+                @Added @Nullable String owner) {
+            String ownerOrDefault() {
+                return Objects.requireNonNullElse(owner, "Harborline");
             }
         }
 
@@ -105,6 +109,8 @@ class ObjectsTest {
             newer.put(tx, "A-1", new NewBox("MSKU1", 1, "Acme"));
             newer.put(tx, "A-2", new NewBox("MSKU2", 2, "Bolt"));
         });
+
+        assertThat(newer.require(hawser.snapshot(), "A-1").ownerOrDefault()).isEqualTo("Acme");
 
         SharedMap<String, OldBox> slots = share.map("slots", OldBox.class);
 
@@ -132,8 +138,8 @@ class ObjectsTest {
 
         assertThat(newer.entries(hawser.snapshot()))
                 .containsExactly(
-                        Map.entry("A-1", new NewBox("TGHU3", 4_000, "Harborline")),
-                        Map.entry("A-2", new NewBox("TGHU4", 4_000, "Harborline")),
+                        Map.entry("A-1", new NewBox("TGHU3", 4_000, null)),
+                        Map.entry("A-2", new NewBox("TGHU4", 4_000, null)),
                         Map.entry("B-7", new NewBox("MSKU2", 8_000, "Bolt")));
     }
 }

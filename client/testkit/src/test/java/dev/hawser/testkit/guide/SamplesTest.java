@@ -37,12 +37,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -287,15 +287,11 @@ class SamplesTest {
                 Status status,
                 int weightKg,
                 @Added List<String> seals,
-                @Added String owner) {
-            ContainerV2 {
-                owner = Objects.requireNonNullElse(owner, "Harborline");
-            }
-        }
+                @Added @Nullable String owner) {}
         SharedMap<String, ContainerV2> newYard = share.map("slots", ContainerV2.class);
 
         assertThat(newYard.get(hawser.snapshot(), "A-12"))
-                .isEqualTo(new ContainerV2("MSKU1", Status.IN_YARD, 21_000, List.of(), "Harborline"));
+                .isEqualTo(new ContainerV2("MSKU1", Status.IN_YARD, 21_000, List.of(), null));
 
         // The first step: the new release stores nothing that the old one does not know.
         hawser.run(tx -> newYard.put(tx, "A-12", newYard.require(tx, "A-12")));

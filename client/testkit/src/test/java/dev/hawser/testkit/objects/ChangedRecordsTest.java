@@ -14,9 +14,13 @@ import dev.hawser.SharedMap;
 import dev.hawser.StoredAs;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import java.time.DayOfWeek;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A change to a record or a key either keeps the meaning of what is stored, or throws. */
@@ -34,17 +38,16 @@ class ChangedRecordsTest extends TwoProcesses {
                 String number,
                 @Added int tier,
                 @Added List<String> seals,
-                @Added String owner,
-                @Added String payer) {
+                @Added @Nullable String owner,
+                @Added @Nullable String payer) {
             Second {
-                owner = Objects.requireNonNullElse(owner, "Harborline");
-                payer = Objects.requireNonNullElse(payer, owner);
+                seals = List.copyOf(seals);
             }
         }
         SharedMap<String, First> older = yard.map("boxes", First.class);
         SharedMap<String, Second> newer = yard.map("boxes", Second.class);
 
-        us.run(tx -> newer.put(tx, "a", new Second("X", 0, List.of(), "Harborline", "Harborline")));
+        us.run(tx -> newer.put(tx, "a", new Second("X", 0, List.of(), null, null)));
         us.run(tx -> newer.update(tx, "a", Update.set("tier", 0).onlyIf("tier", 0)));
         us.run(tx -> {
             older.put(tx, "b", new First(older.require(tx, "a").number()));
@@ -52,10 +55,10 @@ class ChangedRecordsTest extends TwoProcesses {
         });
 
         for (Second filled : List.of(
-                new Second("X", 1, List.of(), "Harborline", "Harborline"),
-                new Second("X", 0, List.of("S"), "Harborline", "Harborline"),
-                new Second("X", 0, List.of(), "Acme", "Acme"),
-                new Second("X", 0, List.of(), "Acme", "Harborline"))) {
+                new Second("X", 1, List.of(), null, null),
+                new Second("X", 0, List.of("S"), null, null),
+                new Second("X", 0, List.of(), "Acme", null),
+                new Second("X", 0, List.of(), null, ""))) {
             us.run(tx -> newer.put(tx, "b", filled));
             assertFails(us, tx -> older.delete(tx, "b"), "unknown fields");
             assertThat(newer.get(us.snapshot(), "b")).isEqualTo(filled);
@@ -80,6 +83,50 @@ class ChangedRecordsTest extends TwoProcesses {
         assertFails(us, tx -> yard.map("boxes", Listed.class).get(tx, "a"), "weights", "[weightKg]");
         assertFails(us, tx -> renamed.update(tx, "a", Update.add("grossKg", 5)), "grossKg", "[weightKg]");
         assertFails(us, tx -> renamed.update(tx, "a", Update.set("number", "Y").onlyIf("grossKg", 0)), "grossKg");
+    }
+
+    @Test
+    void norIsATextOrANestedRecordReadAsNull() throws Exception {
+        record Place(int berth) {}
+        record Stop(int hour, String port, Place place) {}
+        record Harbour(int hour, String harbour, Place place) {}
+        record Spot(int hour, String port, Place spot) {}
+        us.run(tx -> yard.map("stops", Stop.class).put(tx, "a", new Stop(1, "Oslo", new Place(2))));
+
+        SharedMap<String, Harbour> harbours = yard.map("stops", Harbour.class);
+        assertFails(us, tx -> harbours.get(tx, "a"), "harbour", "[port]", "@StoredAs", "@Nullable");
+        assertFails(us, tx -> harbours.update(tx, "a", Update.set("hour", 2).onlyIf("harbour", null)), "harbour");
+        assertFails(us, tx -> yard.map("stops", Spot.class).get(tx, "a"), "spot", "[place]");
+    }
+
+    @Test
+    void aNullIsReadIfItIsDeclaredOrNoUnknownFieldCanHoldIt() throws Exception {
+        record Declared(String number, @Nullable String note) {}
+        record Dated(String number, LocalDate day, Duration stay, DayOfWeek weekday, Slot slot) {}
+        record Owned(String number, String owner) {}
+        us.run(tx -> yard.map("boxes", Owned.class).put(tx, "a", new Owned("X", "Acme")));
+
+        assertThat(yard.map("boxes", Declared.class).get(us.snapshot(), "a")).isEqualTo(new Declared("X", null));
+        assertThat(yard.map("boxes", Dated.class).require(us.snapshot(), "a"))
+                .hasAllNullFieldsOrPropertiesExcept("number");
+    }
+
+    @Test
+    void aDefaultThatNoSampleShowsIsRefusedByTheFirstWriteOrRead() throws Exception {
+        record Strict(String number, @Added String owner) {
+            Strict {
+                if (!number.startsWith("MSKU")) {
+                    throw new IllegalArgumentException("no number");
+                }
+                owner = Objects.requireNonNullElse(owner, "Harborline");
+            }
+        }
+        record First(String number) {}
+        us.run(tx -> yard.map("boxes", First.class).put(tx, "a", new First("MSKU1")));
+        SharedMap<String, Strict> boxes = yard.map("boxes", Strict.class);
+
+        assertFails(us, tx -> boxes.put(tx, "b", new Strict("MSKU2", "Acme")), "Strict.owner", "ownerOrDefault()");
+        assertFails(us, tx -> boxes.get(tx, "a"), "Strict.owner", "ownerOrDefault()");
     }
 
     @Test

@@ -61,7 +61,11 @@ abstract class TwoProcesses {
 
     /** Runs our body, has theirs commit between its first run and its commit, and returns how ours ended. */
     Outcome<Boolean> race(Consumer<Transaction> ours, Consumer<Transaction> theirs) {
-        return us.tryTransact(TransactionOptions.labelled("ours"), tx -> {
+        return race(us, ours, theirs);
+    }
+
+    Outcome<Boolean> race(Hawser process, Consumer<Transaction> ours, Consumer<Transaction> theirs) {
+        return process.tryTransact(TransactionOptions.labelled("ours"), tx -> {
             ours.accept(tx);
             if (tx.attempt() == 1) {
                 // From another thread, since a body may not start a transaction.

@@ -75,6 +75,49 @@ class UpdateTrialTest extends TwoProcesses {
     }
 
     @Test
+    void alsoIfTheObjectIsNewerThanTheSnapshot() {
+        assertThatThrownBy(() -> race(
+                        tx -> windows(yard).update(tx, "b", Update.set("from", 3)),
+                        tx -> windows(yard).put(tx, "b", new Window(1, 2))))
+                .isInstanceOf(MappingException.class);
+    }
+
+    @Test
+    void alsoIfItIsComputedOrComesInStepsOrTheShareIsNotOpen() {
+        try (Hawser stranger = cluster.connect()) {
+            int number = 0;
+            for (Share share : List.of(yard, stranger.remote(yard.name()))) {
+                for (List<Update> updates : List.of(
+                        List.of(Update.set("from", 3)),
+                        List.of(Update.add("from", 2)),
+                        List.of(Update.add("from", 1), Update.add("from", 1)))) {
+                    String key = "new" + number++;
+                    Hawser process = share.equals(yard) ? us : stranger;
+                    assertThatThrownBy(() -> race(
+                                    process,
+                                    tx -> updates.forEach(
+                                            update -> windows(share).update(tx, key, update)),
+                                    tx -> windows(yard).put(tx, key, new Window(1, 2))))
+                            .isInstanceOf(MappingException.class);
+                }
+            }
+        }
+    }
+
+    @Test
+    void anObjectThatIsNewerThanTheSnapshotTakesAValidUpdateAndAnAbsentOneNone() {
+        attempts(race(
+                tx -> windows(yard).update(tx, "b", Update.add("to", 3)),
+                tx -> windows(yard).put(tx, "b", new Window(1, 2))));
+
+        assertThat(windows(yard).get(us.snapshot(), "b")).isEqualTo(new Window(1, 5));
+        assertAborted(
+                us.runAsync(tx -> windows(yard).update(tx, "c", Update.add("to", 3)))
+                        .join(),
+                AbortReason.GUARD_FAILED);
+    }
+
+    @Test
     void whatItTakesStaysBlind() throws Exception {
         assertNoConflict(
                 tx -> windows(yard).update(tx, "a", Update.add("to", 1)),

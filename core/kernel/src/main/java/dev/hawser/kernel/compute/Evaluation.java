@@ -6,6 +6,7 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.compute.Program.Field;
 import dev.hawser.kernel.compute.Program.Instruction;
+import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Tag;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -96,7 +97,7 @@ final class Evaluation {
             }
             depth += op.pushes;
         }
-        return new Program.Result(encode(written), encode(returned));
+        return new Program.Result(encode(written, true), encode(returned, false));
     }
 
     private @Nullable Object load(int index) {
@@ -107,7 +108,7 @@ final class Evaluation {
         } else if (value == null || Tag.NULL.marks(value)) {
             return switch (field.whenAbsent()) {
                 case NULL -> null;
-                case ZERO -> field.type().zero();
+                case ZERO, LEFT_OUT_ZERO -> field.type().zero();
                 case UNKNOWN -> throw ComputeException.wrongType(describe(field) + " is not stored, and has a default");
             };
         }
@@ -130,12 +131,16 @@ final class Evaluation {
         return value;
     }
 
-    private byte[] encode(@Nullable Object[] values) {
+    private byte[] encode(@Nullable Object[] values, boolean isPatch) {
         var out = new ByteWriter(32);
         for (int i = 0; i < values.length && !checksTypes; i++) {
             Object value = values[i];
             if (value != null) {
-                out.writeBytes(fields.get(i).name()).writeBytes(Operands.encode(value));
+                Field field = fields.get(i);
+                boolean isLeftOut = isPatch
+                        && field.whenAbsent() == Program.WhenAbsent.LEFT_OUT_ZERO
+                        && value.equals(field.type().zero());
+                out.writeBytes(field.name()).writeBytes(isLeftOut ? Fields.NONE : Operands.encode(value));
             }
         }
         return out.toArray();

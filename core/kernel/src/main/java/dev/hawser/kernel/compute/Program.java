@@ -34,7 +34,11 @@ public record Program(int ordinal, List<Field> fields, List<Instruction> code) {
         NULL,
         ZERO,
         /** It has a default, which only the sender can work out. */
-        UNKNOWN
+        UNKNOWN,
+        /** It reads zero, and a zero is stored by leaving the field out. */
+        LEFT_OUT_ZERO;
+
+        public static final int LEFT_OUT_SINCE_VERSION = 12;
     }
 
     @SuppressWarnings("ArrayRecordComponent")

@@ -4,6 +4,7 @@ import dev.hawser.kernel.compute.ComputeException;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,17 @@ public final class Effects {
         } else if (write instanceof Write.Unplace unplace) {
             new ListOrder(unplace.key()).unplace(workspace, unplace.element());
         }
+    }
+
+    /** Returns what the writes that name one key make of its object. */
+    public static byte @Nullable [] objectAfter(List<Write> writes, byte @Nullable [] before) {
+        byte[] object = before;
+        for (Write write : writes) {
+            byte[] met = object;
+            Change change = changeOfNamedKey(write, same -> met);
+            object = change == null ? met : change.applyTo(met);
+        }
+        return object;
     }
 
     /** Returns what a write does to the key that it names, or null if nothing. */

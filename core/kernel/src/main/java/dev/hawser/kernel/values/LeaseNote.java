@@ -4,8 +4,13 @@ import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.objects.Write;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +47,19 @@ public record LeaseNote(Key entry, long token, long ttlMillis) {
 
     public static boolean namesAHolder(byte[] fields) {
         return Fields.find(fields, "token") != null;
+    }
+
+    /** Returns the keys of the notes, present or not, whose entries the writes delete without writing the note afterwards. That ends a lease. */
+    public static Set<Key> endedBy(List<Write> writes) {
+        Set<Key> notes = new TreeSet<>();
+        for (Write write : writes) {
+            notes.remove(write.key());
+            Key note = write instanceof Change.Delete ? keyFor(write.key()) : null;
+            if (note != null) {
+                notes.add(note);
+            }
+        }
+        return notes;
     }
 
     /** Returns the key of an entry's note, or null if the entry's key is too long to have one. */

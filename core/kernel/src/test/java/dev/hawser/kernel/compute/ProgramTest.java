@@ -37,9 +37,9 @@ class ProgramTest {
             byte[] value = damage(Operands.encode(pick(OPERANDS, random)), random);
             byte[] object = Fields.of(pick(List.of("", "a", "a", "a", "b"), random), value);
             try {
-                Program.Result result =
-                        Program.decode(damage(draw(random).encode(), random)).run(object);
-                Fields.check(result.patch(), false);
+                Program program = Program.decode(damage(draw(random).encode(), random));
+                Program.Result result = program.run(object);
+                Fields.check(result.patch(), program.fields().get(0).whenAbsent() == Program.WhenAbsent.LEFT_OUT_ZERO);
                 Fields.check(result.returned(), false);
                 assertThat(result.patch().length).isLessThanOrEqualTo(3 + Operands.MAX_BYTES);
                 endings.add("result");

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * So an entry that has a note is always the holder's, whichever client or release has written to the map.
  *
  * <p>An attempt is the holder's only if it writes the note, or guards the note's token. A read of the note proves nothing, as anybody may
- * look. A delete of the entry ends the lease whoever makes it.
+ * look. A delete of the entry ends the lease whoever makes it, unless the note is written after it.
  */
 final class LeasedEntries {
     private static final byte[] PREFIX = LeaseNote.KEYS.from().bytes();
@@ -108,14 +108,23 @@ final class LeasedEntries {
                 held.add(proof.key());
             }
         }
+        Set<Key> written = new TreeSet<>();
         Set<Key> broken = new TreeSet<>();
         for (Write write : part.writes()) {
             Key note = presentNoteOf(part.share(), write.key());
-            if (note != null && (write instanceof Change.Delete || !held.contains(note))) {
+            if (note != null && !held.contains(note)) {
+                broken.add(note);
+            }
+            if (LeaseNote.KEYS.contains(write.key())) {
+                written.add(write.key());
+            }
+        }
+        broken.removeAll(written);
+        for (Key note : LeaseNote.endedBy(part.writes())) {
+            if (written.contains(note) || decided.share(part.share()).sizeOf(note) >= 0) {
                 broken.add(note);
             }
         }
-        part.writes().forEach(write -> broken.remove(write.key()));
         return broken;
     }
 
