@@ -1,7 +1,8 @@
 """Live copies of shares, and optimistic transactions on them. See docs/python.md."""
-from ._client import Hawser, Lease
+from ._client import Hawser
 from ._collections import Counter, List, Map, Queue, Set
 from ._errors import Aborted, HawserError, KeyOccupied, OutcomeUnknown, Refused, Unavailable
+from ._lease import Lease
 from ._snapshot import Snapshot, Transaction
 
 __all__ = [

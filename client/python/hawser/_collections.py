@@ -147,7 +147,7 @@ class Queue(_Collection):
         self._store(tx, "append", "", value)
 
     def poll(self, tx: Transaction) -> Any:
-        """Removes and returns the first value of the snapshot, or returns None. An empty queue is not checked."""
+        """Removes and returns the first value, or returns None."""
         return self._remove(tx, "take")
 
     def discard(self, tx: Transaction) -> bool:
@@ -155,9 +155,7 @@ class Queue(_Collection):
         return self._remove(tx, "discard") is not None
 
     def _remove(self, tx: Transaction, op: str) -> Any:
-        taken = tx._taken.get(self._place, 0)
-        for json, version in tx._snapshot._first(self._place, taken + 1)[taken:]:
-            self._write(tx, op, "", UNKNOWN, version=version)
-            tx._taken[self._place] = taken + 1
-            return decode(json)
-        return None
+        if not (head := tx._next_in(self._place)):
+            return decode(tx._take_own_append(self._place))
+        self._write(tx, op, "", UNKNOWN, version=head[1])
+        return decode(head[0])

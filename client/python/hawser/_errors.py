@@ -21,8 +21,8 @@ class Unavailable(HawserError):
 class OutcomeUnknown(HawserError):
     """The transaction may have committed. Give its id to Hawser.resolve, and do not simply run it again."""
 
-    def __init__(self, id: str) -> None:
-        super().__init__(f"Transaction {id} may have committed. Resolve it.")
+    def __init__(self, id: str, state: str = "may have committed. Resolve it.") -> None:
+        super().__init__(f"Transaction {id} {state}")
         self.id = id
 
 

@@ -1,8 +1,9 @@
 import heapq
+import math
 import re
 import time
 from itertools import islice
-from typing import Any, Iterable, Iterator
+from typing import Any, Iterable, Iterator, NamedTuple
 
 from ._errors import HawserError
 from ._values import Json, Key, decode_key, encode
@@ -19,6 +20,22 @@ _BUCKETS = 1024
 UNKNOWN = object()
 
 
+class Moment(NamedTuple):
+    """A reading of both clocks, as the steady one stops while the machine sleeps, and the other may be set back."""
+    steady: float
+    wall: float
+
+    @staticmethod
+    def now() -> "Moment":
+        return Moment(time.monotonic(), time.time())
+
+    def plus(self, seconds: float) -> "Moment":
+        return Moment(self.steady + seconds, self.wall + seconds)
+
+    def age(self) -> float:
+        return max(time.monotonic() - self.steady, time.time() - self.wall)
+
+
 class Snapshot:
     """The watched shares at one time. It never changes, and never holds a part of a commit."""
 
@@ -28,6 +45,21 @@ class Snapshot:
         self._matches = re.compile(".*".join(map(re.escape, pattern.split("*")))).fullmatch
         self._collections: dict[Place, dict[int, dict[Key, Stored]]] = {}
         self._arrived = 0.0
+        self._fresh = Moment(-math.inf, -math.inf)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Each process hashes strings in its own way, so an unpickled snapshot sorts its entries into buckets anew."""
+        vars(self).update(state, _collections={})
+        for place, buckets in state["_collections"].items():
+            items = [item for bucket in buckets.values() for item in bucket.items()]
+            own = self._collections[place] = {}
+            for key, stored in sorted(items) if place[2] == "queue" else items:
+                own.setdefault(hash(key) % _BUCKETS, {})[key] = stored
+
+    @property
+    def age(self) -> float:
+        """It has every commit that was confirmed more than so many seconds ago."""
+        return self._fresh.age()
 
     @property
     def silence(self) -> float:
@@ -41,7 +73,7 @@ class Snapshot:
 
     def _after(self, entries: Iterable[Json], cluster_time: int) -> "Snapshot":
         later = Snapshot(self._pattern, cluster_time)
-        later._arrived = time.monotonic()
+        later._arrived, later._fresh = time.monotonic(), self._fresh
         collections = later._collections = dict(self._collections)
         copied: set[Place | tuple[Place, int]] = set()
         queued: set[tuple[Place, int]] = set()
@@ -106,7 +138,8 @@ class Transaction:
         self._snapshot = snapshot
         self._versions: dict[tuple[Place, Key], str | None] = {}
         self._own: dict[tuple[Place, Key], Any] = {}
-        self._taken: dict[Place, int] = {}
+        # The versions with which each polled queue begins. None stands for its end.
+        self._heads: dict[Place, list[str | None]] = {}
         self._conditions: list[Json] = []
         self._writes: list[Json] = []
         self._is_over = False
@@ -122,13 +155,39 @@ class Transaction:
     def _scan(self, place: Place) -> Iterator[tuple[Key, Stored]]:
         raise HawserError("A body cannot scan, as its commit would not be checked against that. Scan a snapshot first.")
 
-    def _write(self, write: Json) -> None:
+    def _require_running(self) -> None:
         if self._is_over:
             raise HawserError("Use a transaction only inside its body.")
+
+    def _write(self, write: Json) -> None:
+        self._require_running()
         self._writes.append(write)
 
+    def _next_in(self, queue: Place) -> Stored | None:
+        """Reads the snapshot's first value that the run has not taken."""
+        self._require_running()
+        heads = self._heads.setdefault(queue, [])
+        if None in heads:
+            return None
+        found = next(iter(self._snapshot._first(queue, len(heads) + 1)[len(heads):]), None)
+        heads.append(found[1] if found else None)
+        return found
+
+    def _take_own_append(self, queue: Place) -> Any:
+        """Returns the first value that the run has appended, which is then never written, or None."""
+        append = {**address(queue, ""), "op": "append"}
+        for index, write in enumerate(self._writes):
+            if append.items() <= write.items():
+                return self._writes.pop(index)["value"]
+        return None
+
     def _request(self, with_writes: bool) -> Json:
-        reads = [{**address(place, key), "version": version} for (place, key), version in self._versions.items()]
+        reads: list[Json] = [{**address(*entry), "version": version} for entry, version in self._versions.items()]
+        # A take checks its own version.
+        reads += [
+            {**address(queue, ""), "versions": heads}
+            for queue, heads in self._heads.items() if None in heads or not with_writes
+        ]
         return {"if": reads + self._conditions, "writes": self._writes} if with_writes else {"if": reads, "writes": []}
 
 

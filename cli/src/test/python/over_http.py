@@ -4,6 +4,7 @@ import json
 import os
 import random
 import ssl
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -312,6 +313,72 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(self.hawser.post("acknowledge", **consumer, position=first["position"])["status"], 404)
         self.assertEqual(self.hawser.get("feed", **consumer)["status"], 404)
 
+    def test_late_requests_spare_a_later_consumer(self) -> None:
+        named = {"consumer": "late"}
+        consumer = {**named, "pattern": self.share}
+
+        def first_event() -> Json:
+            with closing(Gateway()) as reader:
+                return next(reader.events(**consumer))
+
+        first = self.hawser.post("consumers", **consumer)["serial"]
+        self.write(self.at(key="A", value=1), label="old")
+        old = {**consumer, "position": first_event()["position"]}
+        self.assertEqual(self.hawser.post("remove-consumer", **named)["status"], 200)
+        second = self.hawser.post("consumers", **consumer)["serial"]
+
+        serials: list[Json] = [{}, {"serial": first}]
+        late = [
+            self.hawser.post(path, **body, **serial)
+            for serial in serials for path, body in (("acknowledge", old), ("remove-consumer", named))
+        ]
+        self.assertEqual([answer["status"] for answer in late], [409, 409, 404, 200])
+        self.assertEqual((late[0]["serial"], first_event()["label"]), (second, "old"))
+
+        self.assertEqual(self.hawser.post("acknowledge", **old, serial=second)["status"], 200)
+        for label in ("new", "newer"):
+            self.write(self.at(key="A", value=label), label=label)
+        self.assertEqual(self.hawser.post("acknowledge", **consumer, position=first_event()["position"])["status"], 200)
+        self.assertEqual(first_event()["label"], "newer")
+        self.hawser.post("remove-consumer", **named, serial=second)
+        self.assertEqual(self.hawser.get("feed", **consumer)["status"], 404)
+
+    def test_an_acquire_gives_just_the_lease_that_it_asks_for(self) -> None:
+        def acquire(key: str, digit: str, ttl: int) -> None:
+            self.write(self.at(key=key, op="acquire", value=1, lease=digit * 16, ttlMillis=ttl))
+
+        def tell(key: str, digit: str, end: bool = False) -> Any:
+            return self.hawser.post("lease", **self.at(key=key, lease=digit * 16), end=end)["held"]
+
+        for key in ("again", "ended", "beside"):
+            acquire(key, "a", 600_000)
+        self.assertEqual([tell(key, "a", end=True) for key in ("again", "ended")], [False, False])
+        self.assertEqual(tell("beside", "b", end=True), False)
+        acquire("again", "a", 600_000)
+        for key, digit, ttls in (("longer", "b", (2000, 600_000)), ("shorter", "c", (600_000, 4000))):
+            for ttl in ttls:
+                acquire(key, digit, ttl)
+        until = time.monotonic() + 60
+        while self.hawser.get("entry", **self.at(key="shorter"))["status"] == 200 and time.monotonic() < until:
+            time.sleep(0.1)
+        self.assertEqual([entry["key"] for entry in self.hawser.entries(**self.at())], ["again", "beside", "longer"])
+
+    def test_a_listing_goes_on_from_a_page_of_an_old_gateway(self) -> None:
+        self.write(*(self.at(key=key, value=1) for key in "AB"))
+        old = self.hawser.get("entries", **self.at(limit=1))["next"].partition("-")[0]
+        self.assertEqual([entry["key"] for entry in self.hawser.entries(**self.at(next=old))], ["B"])
+
+    def test_methods_and_addresses(self) -> None:
+        for method, target, status, allowed in [
+            ("HEAD", "/v1/id", 200, None), ("HEAD", "/v1/watch?pattern=" + self.share, 200, None),
+            ("PUT", "/v1/shares", 405, "GET, HEAD, POST"), ("GET", "https://gateway:7400/v1/id", 200, None),
+        ]:
+            with self.subTest(target), closing(Gateway()) as other:
+                other.connection.request(method, target, headers={**other.headers, "Hawser-Request": "7"})
+                response = other.connection.getresponse()
+                got = response.status, response.headers["Allow"], response.headers["Hawser-Request"]
+                self.assertEqual((*got, not response.read()), (status, allowed, "7", method == "HEAD"))
+
     def test_rights(self) -> None:
         self.hawser.headers["Authorization"] = "Bearer " + READER
         self.assertEqual(self.hawser.commit(self.at(key="A", value=1))["status"], 403)
@@ -413,7 +480,9 @@ class OverHttp(unittest.TestCase):
             (self.hawser.get("entries", **self.at(next="00")), 400, '"next"'),
             (self.hawser.get("feed", consumer="audit", pattern=self.share, after="7"), 400, "position"),
             (self.hawser.get("feed", consumer="audit", pattern=self.share, start="now"), 400, "POST /v1/consumers"),
-            (self.hawser.get("commit"), 404, "openapi.json"),
+            (self.hawser.get("commit"), 405, "openapi.json"),
+            (self.hawser.get("commits"), 404, "openapi.json"),
+            (self.hawser.commit(good, only_if=[self.at(kind="queue", versions=[None, "a"])]), 400, '"versions"'),
         ]:
             with self.subTest(text):
                 self.assertEqual(answer["status"], status, answer)

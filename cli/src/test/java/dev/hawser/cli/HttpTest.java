@@ -106,6 +106,26 @@ class HttpTest {
         }
     }
 
+    /** See journal/bugs/a-browsers-watch-ends-for-good-in-an-outage.md. */
+    @Test
+    void anEventSourceIsToldOfAnOutageInAStreamThatItWillBeginAgain() throws IOException {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(3))) {
+            cluster.crashServer(2);
+            cluster.crashServer(3);
+            try (var browser = new Socket()) {
+                browser.connect(Addresses.resolve(cluster.address(1)));
+                browser.getOutputStream()
+                        .write(
+                                "GET /v1/watch?pattern=* HTTP/1.1\r\nAccept: text/event-stream\r\nConnection: close\r\n\r\n"
+                                        .getBytes(StandardCharsets.UTF_8));
+
+                assertThat(new String(browser.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                        .startsWith("HTTP/1.1 200")
+                        .contains("text/event-stream", "event: error");
+            }
+        }
+    }
+
     @Test
     void aDeleteThatHasGivenUpSparesAShareThatHasBeenCreatedSince() throws IOException {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1));

@@ -11,6 +11,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,40 +21,68 @@ import org.junit.jupiter.api.io.TempDir;
 class PythonTest {
     private static final Path PACKAGE = Path.of("../client/python").toAbsolutePath();
 
+    @TempDir
+    private Path scratch;
+
     @Test
     void itsTestsPass() throws Exception {
         try (var cluster = TestCluster.start(ClusterPlan.servers(3).groups(2))) {
-            var command =
-                    new ProcessBuilder("python3", "-B", PACKAGE + "/tests/test_client.py").redirectErrorStream(true);
-            command.environment().put("GATEWAYS", cluster.addresses());
-            command.environment().put("PYTHONPATH", PACKAGE.toString());
-            Process python = command.start();
-            var output = new StringBuilder();
-            try (var lines = python.inputReader();
-                    var answers = python.outputWriter()) {
-                for (String line; (line = lines.readLine()) != null; ) {
-                    output.append(line).append('\n');
-                    if (line.startsWith("= ")) {
-                        obey(
-                                cluster,
-                                line.substring(2, line.lastIndexOf(' ')),
-                                line.substring(line.lastIndexOf(' ') + 1));
-                        answers.append('\n').flush();
-                    }
-                }
-                assertThat(python.waitFor()).as(output.toString()).isZero();
-            } finally {
-                python.destroyForcibly();
-            }
+            pass("test_client.py", cluster, "");
         }
     }
 
-    private static void obey(TestCluster cluster, String verb, String object) {
+    @Test
+    void itOutlivesFaults() throws Exception {
+        try (var cluster = TestCluster.start(1);
+                var other = TestCluster.start(1)) {
+            pass("test_faults.py", cluster, other.addresses());
+        }
+    }
+
+    @Test
+    void aSeededProxyMakesItSayNothingThatTheFeedContradicts() throws Exception {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(1).groups(2))) {
+            pass("test_seeded_proxy.py", cluster, "");
+        }
+    }
+
+    private void pass(String tests, TestCluster cluster, String otherCluster) throws Exception {
+        var command = new ProcessBuilder("python3", "-B", PACKAGE + "/tests/" + tests).redirectErrorStream(true);
+        command.environment().put("GATEWAYS", cluster.addresses());
+        command.environment().put("OTHER_CLUSTER", otherCluster);
+        command.environment().put("PYTHONPATH", PACKAGE.toString());
+        Process python = command.start();
+        var output = new StringBuilder();
+        try (var lines = python.inputReader();
+                var answers = python.outputWriter()) {
+            for (String line; (line = lines.readLine()) != null; ) {
+                output.append(line).append('\n');
+                if (line.startsWith("= ")) {
+                    obey(cluster, line.substring(2, line.lastIndexOf(' ')), line.substring(line.lastIndexOf(' ') + 1));
+                    answers.append('\n').flush();
+                }
+            }
+            assertThat(python.waitFor()).as(output.toString()).isZero();
+        } finally {
+            python.destroyForcibly();
+        }
+    }
+
+    private void obey(TestCluster cluster, String verb, String object) throws IOException {
         switch (verb) {
             case "kill" -> cluster.crashServer(Integer.parseInt(object));
             case "start" -> {
                 cluster.startServer(Integer.parseInt(object));
                 cluster.awaitReady();
+            }
+            case "import" -> {
+                String line = "{\"share\":\"%s\",\"collection\":\"boxes\",\"key\":%d,\"value\":\"%s\"}";
+                Path lines = Files.write(
+                        scratch.resolve("boxes.jsonl"),
+                        IntStream.range(0, 30)
+                                .mapToObj(key -> line.formatted(object, key, "x".repeat(100_000)))
+                                .toList());
+                Ran.hawser("import", "-c", cluster.addresses(), lines).succeeded();
             }
             default -> {
                 try (Hawser hawser = cluster.connect()) {

@@ -190,6 +190,14 @@ public final class FeedReader implements Feed {
         return keep(positions.parse(position));
     }
 
+    public HistoryPosition parse(String position) {
+        return positions.parse(position);
+    }
+
+    public long serial() {
+        return consumer.serial();
+    }
+
     public CompletableFuture<ToProcess.Consumers> acknowledgeThrough(long time) {
         return keep(HistoryPosition.after(time));
     }

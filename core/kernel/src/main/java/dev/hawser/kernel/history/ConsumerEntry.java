@@ -25,6 +25,12 @@ public record ConsumerEntry(
     /** Serial numbers that clients draw lie from here to twice this: above any index of a log, and within JavaScript's integers. */
     public static final long LEAST_DRAWN_SERIAL = 1L << 52;
 
+    /** As the serial number of a change, this means whichever consumer has the name, unless an earlier one may have been meant. */
+    public static final long BY_NAME = 0;
+
+    /** From this version, the cluster remembers the names of removed consumers, and so understands {@link #BY_NAME}. */
+    public static final int BY_NAME_VERSION = 12;
+
     public ConsumerEntry at(HistoryPosition next) {
         return new ConsumerEntry(name, serial, pattern, owner, identity, next);
     }

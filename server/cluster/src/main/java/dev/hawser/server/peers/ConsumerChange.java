@@ -19,7 +19,9 @@ public record ConsumerChange(Kind kind, ConsumerEntry entry, boolean byAdmin) {
         /** Keeps the position only in place of a tentative one, so that all who open a new consumer get the same start. */
         SETTLE_START,
         /** Creates it with the entry's serial number, and not with the index in the log. It is written from version 11. */
-        CREATE_NUMBERED
+        CREATE_NUMBERED,
+        /** Removes it, and remembers when its name was given up. It is written from version 12. */
+        REMOVE_AND_REMEMBER
     }
 
     public void write(ByteWriter out) {

@@ -105,7 +105,10 @@ public final class HostedServer {
         if (tls != null) {
             tls.holdClientsUntil(server::isServing);
         }
-        var lanes = new Lanes(server.lanes().stream().map(NettyLoop.class::cast).toList(), server::accept);
+        var lanes = new Lanes(
+                server.lanes().stream().map(NettyLoop.class::cast).toList(),
+                server::accept,
+                cluster -> server.catalog().predecessors().contains(cluster));
         var services =
                 new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server::roomForArrivals);
         Port port = keep(opened, new Port(config, world.networkLoop(), services));

@@ -60,7 +60,9 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                     ConsumerChange.Kind.KEEP_POSITION,
                     entry(keep.consumer(), keep.serial(), "", keep.position()),
                     found -> {
-                        if (found.consumers().stream().anyMatch(kept -> kept.serial() == keep.serial())) {
+                        if (found.consumers().stream()
+                                .anyMatch(kept ->
+                                        kept.serial() == keep.serial() || keep.serial() == ConsumerEntry.BY_NAME)) {
                             reply(request, found.highest(), found.consumers());
                         } else {
                             fail(Problem.Code.INVALID, "the consumer '%s' has been removed".formatted(keep.consumer()));
@@ -68,7 +70,9 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                     });
         } else if (request instanceof ToGateway.RemoveConsumer remove) {
             change(
-                    ConsumerChange.Kind.REMOVE,
+                    exchange.catalog.clusterVersion() >= ConsumerEntry.BY_NAME_VERSION
+                            ? ConsumerChange.Kind.REMOVE_AND_REMEMBER
+                            : ConsumerChange.Kind.REMOVE,
                     entry(remove.consumer(), remove.serial(), "", HistoryPosition.START),
                     found -> reply(request, found.highest(), found.consumers()));
         } else {

@@ -13,37 +13,49 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other end of an HTTP connection.
  *
  * @param unread is told how many bytes wait for the caller to read them, and may close the connection to make room
+ * @param head is that of the request which is being served
+ * @param onDismissal is run if the gateway ends the session behind the request, as when its token expires
  */
-record Caller(Channel channel, HttpRoom.Claim claim, LongConsumer unread) {
+record Caller(
+        Channel channel, HttpRoom.Claim claim, LongConsumer unread, Head head, AtomicReference<Runnable> onDismissal) {
     /** Sends one message at a time. */
     ChannelFuture send(HttpContent message) {
         unread.accept(message.content().readableBytes());
         return channel.writeAndFlush(message).addListener(written -> unread.accept(0));
     }
 
-    void beginEvents() {
-        var head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-        head.headers()
+    /** Begins a stream, which may name its cluster. */
+    void beginEvents(@Nullable String cluster) {
+        var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+        response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
                 .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 // Without this, nginx holds events back until its buffer is full.
                 .set("X-Accel-Buffering", "no")
                 .set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        channel.writeAndFlush(head);
+        if (cluster != null) {
+            response.headers().set(Head.CLUSTER, cluster);
+        }
+        channel.writeAndFlush(response);
+        if (head.wantsNoBody()) {
+            send(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
+        }
     }
 
     ChannelFuture send(String text) {
         return send(new DefaultHttpContent(Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8))));
     }
 
-    void endEvents(Throwable failure) {
-        send("event: error\ndata: " + Answer.ofFailure(failure).body() + "\n\n");
+    void endEvents(Answer failure) {
+        send("event: error\ndata: " + failure.body() + "\n\n");
         send(LastHttpContent.EMPTY_LAST_CONTENT).addListener(ChannelFutureListener.CLOSE);
     }
 }

@@ -73,21 +73,26 @@ record CommitAnswer(HawserClient hawser, TransactionId id) {
             }
             return new Answer(409, body.put("error", "This request was aborted. Read again, and take a new id."));
         } else if (outcome instanceof Outcome.Refused<?> refused) {
-            int status = switch (refused.reason()) {
-                case INVALID -> 400;
-                case DENIED -> 403;
-                case TOO_LARGE -> 413;
-                case OVERLOADED -> 429;
-                case QUOTA -> BEYOND_QUOTA;
-                default -> 503;
-            };
-            return new Answer(
-                    status,
-                    body.put("reason", refused.reason().name())
-                            .put("error", refused.message())
-                            .put("retryAfterMillis", refused.retryAfter().toMillis()));
+            return ofRefusal(refused);
         }
         return new Answer(504, body.put("outcome", "unknown").put("error", "It may have committed. Resolve its id."));
+    }
+
+    static Answer ofRefusal(Outcome.Refused<?> refused) {
+        int status = switch (refused.reason()) {
+            case INVALID -> 400;
+            case DENIED -> 403;
+            case TOO_LARGE -> 413;
+            case OVERLOADED -> 429;
+            case QUOTA -> BEYOND_QUOTA;
+            default -> 503;
+        };
+        return new Answer(
+                status,
+                Answer.object()
+                        .put("reason", refused.reason().name())
+                        .put("error", refused.message())
+                        .put("retryAfterMillis", refused.retryAfter().toMillis()));
     }
 
     private Answer used(Resolution fate) {

@@ -137,6 +137,11 @@ final class CommitRequest {
             shares.add(lease.share());
             steps.add(lease::require);
             return;
+        } else if (condition.text("kind", "map").equals("queue")) {
+            var queue = QueueCondition.of(condition);
+            shares.add(queue.share());
+            steps.add(queue::check);
+            return;
         }
         JsonNode version = condition.members().path("version");
         // Some generated clients leave a null out.

@@ -28,6 +28,7 @@ final class CommitRun {
     private final AtomicBoolean hasRefutation = new AtomicBoolean();
     private @Nullable RunScope scope;
     private int reads;
+    private int queueReads;
     private volatile boolean hasEnded;
     private long staleAt;
 
@@ -53,9 +54,18 @@ final class CommitRun {
     }
 
     void countRead(ShareWriter share) {
+        requireRoom(share, ++reads <= MAX_READS);
+    }
+
+    /** A condition may name all the values that the commit takes, and the queue's end. */
+    void countQueueRead(ShareWriter share) {
+        requireRoom(share, ++queueReads <= 2 * MAX_READS);
+    }
+
+    private static void requireRoom(ShareWriter share, boolean areFewEnough) {
         TypedJson.require(
-                ++reads <= MAX_READS && share.base().pages().bytes() <= Reads.MAX_WHOLE_BYTES,
-                "a commit may read 200 objects, or 8 MiB of a share, for its takes, its leases and its repeated updates of one entry");
+                areFewEnough && share.base().pages().bytes() <= Reads.MAX_WHOLE_BYTES,
+                "a commit may read 200 objects, or 8 MiB of a share, for its queues, its leases and its repeated updates of one entry");
     }
 
     /** Dooms it, because its caller has read something that is no longer so. */

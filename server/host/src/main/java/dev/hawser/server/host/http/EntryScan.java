@@ -52,21 +52,26 @@ record EntryScan(KeyRanges keys, int limit, boolean backwards, Source source) {
 
     record Entry(Key key, Slice object) {}
 
-    /** Where a listing goes on. */
+    /** Where a listing goes on. That of 0.5.0 has no moment, as its pages were each of their own. */
     record Next(Key key, Moment moment) {
-        private static final Pattern FORM = Pattern.compile("((?:\\p{XDigit}{2})*+)-([0-9]{1,19})-([0-9]{1,19})");
+        private static final Pattern FORM = Pattern.compile("((?:\\p{XDigit}{2})*+)(?:-([0-9]{1,19})-([0-9]{1,19}))?");
 
         static Next parse(String text) {
             Matcher parts = FORM.matcher(text);
-            TypedJson.require(parts.matches(), "\"next\" must be what the previous page gave. Begin again without it");
+            TypedJson.require(
+                    parts.matches() && !text.isEmpty(),
+                    "\"next\" must be what the previous page gave. Begin again without it");
             return new Next(
                     Key.wrap(HexFormat.of().parseHex(parts.group(1))),
-                    new Moment(Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3))));
+                    parts.group(2) == null
+                            ? Moment.NOW
+                            : new Moment(Long.parseLong(parts.group(2)), Long.parseLong(parts.group(3))));
         }
 
         @Override
         public String toString() {
-            return HexFormat.of().formatHex(key.bytes()) + "-" + moment.generation + "-" + moment.time;
+            return HexFormat.of().formatHex(key.bytes())
+                    + (moment.equals(Moment.NOW) ? "" : "-" + moment.generation + "-" + moment.time);
         }
     }
 

@@ -30,7 +30,7 @@ final class EventStream {
     }
 
     void start() {
-        caller.beginEvents();
+        caller.beginEvents(null);
         sendPage();
     }
 
@@ -81,6 +81,6 @@ final class EventStream {
             caller.channel().close();
             return;
         }
-        caller.endEvents(failure);
+        caller.endEvents(Answer.ofFailure(failure));
     }
 }

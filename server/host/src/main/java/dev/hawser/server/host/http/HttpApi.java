@@ -1,7 +1,5 @@
 package dev.hawser.server.host.http;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.AccessDeniedException;
 import dev.hawser.ConnectionState;
 import dev.hawser.client.ClientSettings;
@@ -12,6 +10,7 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.net.ClientExecutors;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.server.json.JsonOutline;
+import dev.hawser.server.json.TypedJson;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -34,20 +33,19 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests of one connection, one at a time. JSON is read and written by workers, and not by the lane. */
@@ -55,7 +53,6 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     public static final String PREFIX = "/v1/";
     public static final int MAX_BODY_BYTES = 4 << 20;
 
-    private static final ObjectMapper JSON = new ObjectMapper();
     private static final Executor WORKERS = ClientExecutors.forWork();
 
     private static final Duration DEADLINE = Duration.ofSeconds(10);
@@ -67,12 +64,14 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     private final NettyLoop lane;
     private final Function<Link, Link.Listener> acceptor;
+    private final LongPredicate isPredecessor;
+    private final AtomicReference<Runnable> onDismissal = new AtomicReference<>(() -> {});
     private final IntConsumer onRequest;
     private final HttpRoom.Claim claim;
     private final UnusedIds ids;
     private final LongConsumer unread;
-    private final BodyDropper dropper = new BodyDropper(channel ->
-            respond(channel, Answer.ofFailure(new CompletionException(new HttpRoom.FullException())), false));
+    private final BodyDropper dropper =
+            new BodyDropper(channel -> respondAndClose(channel, Answer.ofFailure(new HttpRoom.FullException())));
     private @Nullable HawserClient client;
     private String token = "";
 
@@ -80,12 +79,14 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
      * Is made for a connection of the lane.
      *
      * @param acceptor starts a session, on the lane's loop
+     * @param isPredecessor tells whether this cluster has all the commits of another
      * @param onRequest is told the size of each whole request's body
      * @param unread is told how many bytes wait for the caller to read them
      */
     public HttpApi(
             NettyLoop lane,
             Function<Link, Link.Listener> acceptor,
+            LongPredicate isPredecessor,
             IntConsumer onRequest,
             HttpRoom room,
             LongConsumer unread) {
@@ -93,6 +94,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         ids = room.ids;
         this.unread = unread;
         this.lane = lane;
+        this.isPredecessor = isPredecessor;
         this.acceptor = acceptor;
         this.onRequest = onRequest;
     }
@@ -122,42 +124,63 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         channel.config().setAutoRead(false);
         onRequest.accept(request.content().readableBytes());
         var address = new QueryStringDecoder(request.uri(), StandardCharsets.UTF_8, true, MAX_PARAMETERS, true);
-        String route = request.method() + " " + address.rawPath();
+        var head = Head.of(request);
+        var caller = new Caller(channel, claim, unread, head, onDismissal);
+        // The codec leaves out the body of the answer to a HEAD.
+        String route = (head.wantsNoBody() ? HttpMethod.GET : request.method()) + " " + address.rawPath();
         if (request.decoderResult().isFailure()) {
-            respond(channel, Answer.error(400, "This is not a well-formed HTTP request."), false);
+            respondAndClose(channel, Answer.error(400, "This is not a well-formed HTTP request."));
             return;
         } else if (route.equals("GET /v1/openapi.json")) {
-            WORKERS.execute(() -> respond(channel, description(), false));
+            WORKERS.execute(() -> respondAndClose(channel, Description.answer()));
             return;
         }
         boolean fits = claim.tryHold((long) COPIES_OF_A_BODY * request.content().readableBytes());
         byte[] body = fits && request.method().equals(HttpMethod.POST) ? ByteBufUtil.getBytes(request.content()) : null;
-        String lastEventId = request.headers().get("Last-Event-ID");
-        HawserClient hawser = clientFor(
-                channel,
-                request.headers().get(HttpHeaderNames.AUTHORIZATION, "").replaceFirst("(?i)^Bearer +", ""));
+        HawserClient hawser = clientFor(channel, head.token());
         hawser.connected()
                 .copy()
                 .orTimeout(DEADLINE.toSeconds(), TimeUnit.SECONDS)
                 .thenComposeAsync(
-                        connected -> !fits
-                                ? CompletableFuture.<Answer>failedFuture(new HttpRoom.FullException())
-                                : new Routes(hawser, ids, new Caller(channel, claim, unread))
-                                        .answer(
-                                                route,
-                                                body == null
-                                                        ? Arguments.ofQuery(address)
-                                                        : Arguments.of(JsonOutline.parse(body)),
-                                                lastEventId),
+                        connected -> {
+                            if (!fits) {
+                                throw new HttpRoom.FullException();
+                            } else if (isMisdirected(head, hawser)) {
+                                return CompletableFuture.completedFuture(Answer.error(
+                                        421,
+                                        "This is not the cluster that the caller's copy came from. Connect afresh."));
+                            }
+                            return new Routes(hawser, ids, caller)
+                                    .answer(
+                                            route,
+                                            body == null
+                                                    ? Arguments.ofQuery(address)
+                                                    : Arguments.of(JsonOutline.parse(body)));
+                        },
                         claim)
                 .whenComplete((answer, failure) -> {
+                    // Only a caller whose token has been accepted may keep its connection.
                     boolean isAdmitted =
                             hawser.connected().isDone() && !hawser.connected().isCompletedExceptionally();
-                    respond(
-                            channel,
-                            failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure),
-                            isAdmitted);
+                    Answer own = failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure);
+                    if (head.wantsOnlyEvents() && (own.status() == 429 || own.status() >= 500)) {
+                        // A browser's EventSource tries again after a stream has ended, and never after another status.
+                        caller.beginEvents(null);
+                        caller.endEvents(own);
+                    } else {
+                        new Reply(caller, own, isAdmitted).start();
+                    }
                 });
+    }
+
+    private boolean isMisdirected(Head head, HawserClient hawser) {
+        String named = head.cluster();
+        if (named == null) {
+            return false;
+        }
+        TypedJson.require(named.matches("[0-9a-f]{16}"), Head.CLUSTER + " must be what a watch's answer gave");
+        long cluster = HexFormat.fromHexDigitsToLong(named);
+        return cluster != hawser.cluster() && !isPredecessor.test(cluster);
     }
 
     private static Answer refusal(Throwable failure) {
@@ -192,21 +215,20 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 /* takesShortcuts= */ false,
                 /* operator= */ false,
                 ClientTuning.DEFAULT);
-        client = Connector.start(settings, List.of(), loop -> new InnerDialer(loop, lane, acceptor), () -> false);
+        client = Connector.start(
+                settings,
+                List.of(),
+                loop -> new InnerDialer(
+                        loop,
+                        lane,
+                        acceptor,
+                        () -> Objects.requireNonNull(onDismissal.get()).run()),
+                () -> false);
         return client;
     }
 
-    private static Answer description() {
-        try (InputStream file = Objects.requireNonNull(HttpApi.class.getResourceAsStream("openapi.json"))) {
-            return Answer.ok(JSON.readValue(file, ObjectNode.class));
-        } catch (IOException unreadable) {
-            throw new UncheckedIOException(unreadable);
-        }
-    }
-
-    /** Only a caller whose token has been accepted may keep its connection. */
-    private void respond(Channel channel, Answer answer, boolean mayStay) {
-        new Reply(new Caller(channel, claim, unread), answer, mayStay).start();
+    private void respondAndClose(Channel channel, Answer answer) {
+        new Reply(new Caller(channel, claim, unread, Head.NONE, onDismissal), answer, false).start();
     }
 
     /** Returns a refusal in the form that all of this interface's have. */

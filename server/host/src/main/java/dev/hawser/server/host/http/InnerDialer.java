@@ -7,12 +7,17 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Connects a client to a lane of the same process, without a socket. The address is that of the caller, for the access log. */
-record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener> acceptor) implements Dialer {
+/**
+ * Connects a client to a lane of the same process, without a socket. The address is that of the caller, for the access log.
+ *
+ * @param onDismissal is run when the lane ends a session
+ */
+record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener> acceptor, Runnable onDismissal)
+        implements Dialer {
     @Override
     public Link dial(String address, Link.Listener listener) {
-        var atClient = new End(clientLoop, address);
-        var atLane = new End(laneLoop, address);
+        var atClient = new End(clientLoop, address, () -> {});
+        var atLane = new End(laneLoop, address, onDismissal);
         atClient.other = atLane;
         atLane.other = atClient;
         atClient.listener = listener;
@@ -24,11 +29,13 @@ record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener>
     private static final class End implements Link {
         private final Loop loop;
         private final String address;
+        private final Runnable onClose;
         private End other = this;
         private @Nullable Listener listener;
         private boolean closed;
 
-        End(Loop loop, String address) {
+        End(Loop loop, String address, Runnable onClose) {
+            this.onClose = onClose;
             this.loop = loop;
             this.address = address;
         }
@@ -48,6 +55,9 @@ record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener>
 
         @Override
         public void close() {
+            if (!closed) {
+                onClose.run();
+            }
             closed = true;
             other.tell(hearer -> {
                 other.closed = true;

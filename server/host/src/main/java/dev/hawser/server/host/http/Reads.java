@@ -41,6 +41,8 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
 
     static final int MAX_WHOLE_BYTES = 8 << 20;
 
+    private static final int MOMENTS_VERSION = 11;
+
     CompletableFuture<Answer> entry(Arguments query) {
         query.only("share", "collection", "kind", "key", "keyJson");
         String share = query.text("share");
@@ -103,7 +105,9 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
         }
         EntryScan.History history =
                 (extract, moment) -> new PastRange(hawser.feeds(), claim, share, moment, extract, backwards).find();
-        return (next == null ? scan.firstPage(range) : scan.page(range, next.moment(), history))
+        return (next == null || next.moment().equals(EntryScan.Moment.NOW)
+                        ? scan.firstPage(range)
+                        : scan.page(range, next.moment(), history))
                 .thenApply(found -> page(share, found.entries(), found.next()));
     }
 
@@ -236,7 +240,15 @@ record Reads(HawserClient hawser, HttpRoom.Claim claim) {
                 .sum());
         Answer page =
                 Answer.listing("entries", entries, entry -> toJson(share, entry.key(), Values.copy(entry.object())));
-        page.body().put("next", next == null ? null : next.toString());
+        // Until the switch, the next page may be asked of a gateway that knows no moments.
+        boolean keepsMoments = hawser.feeds().speaks().test(MOMENTS_VERSION);
+        page.body()
+                .put(
+                        "next",
+                        next == null
+                                ? null
+                                : (keepsMoments ? next : new EntryScan.Next(next.key(), EntryScan.Moment.NOW))
+                                        .toString());
         return page;
     }
 }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -65,6 +66,10 @@ final class Reply {
         }
         FullHttpResponse response = HttpApi.responseOf(answer.status(), first);
         HttpUtil.setKeepAlive(response, mayStay);
+        if (answer.body().has("allow")) {
+            response.headers()
+                    .set(HttpHeaderNames.ALLOW, answer.body().get("allow").textValue());
+        }
         if (text.hasNext()) {
             HttpUtil.setContentLength(response, length);
             caller.channel()

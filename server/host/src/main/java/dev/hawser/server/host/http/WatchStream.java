@@ -2,6 +2,8 @@ package dev.hawser.server.host.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.hawser.UnavailableException;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.ObjectVersions;
 import dev.hawser.client.feed.LiveScan;
 import dev.hawser.client.raw.Notes;
@@ -32,42 +34,62 @@ final class WatchStream {
     private final Caller caller;
     private final LiveScan scan;
     private final CompletableFuture<Answer> refusal = new CompletableFuture<>();
+    private final HawserClient hawser;
+    private final Freshness freshness;
+    private volatile boolean isDismissed;
+    private volatile CompletableFuture<String> step = new CompletableFuture<>();
     private boolean hasBegun;
     private long lastEventNanos;
 
     /** Whether the reader has not been told a time that covers all that it has. */
     private boolean owesTime = true;
 
-    WatchStream(Caller caller, LiveScan scan) {
+    WatchStream(Caller caller, LiveScan scan, HawserClient hawser) {
         this.caller = caller;
         this.scan = scan;
+        this.hawser = hawser;
+        freshness = new Freshness(scan::present, caller.head().arrivedNanos());
     }
 
     /** Fails if the first step does. Otherwise the stream is the whole answer, and the future never completes. */
     CompletableFuture<Answer> start() {
+        caller.onDismissal().set(this::onDismissal);
         step();
         return refusal;
     }
 
+    /** The step would go on asking until its deadline, while the caller could go on elsewhere or with its next token. */
+    private void onDismissal() {
+        isDismissed = true;
+        step.completeExceptionally(
+                new UnavailableException("The gateway has ended the session, or its token has expired."));
+    }
+
     private void step() {
-        var unused = scan.next(caller.claim(), caller.claim()::hold)
+        freshness.askIfDue();
+        step = scan.next(caller.claim(), caller.claim()::hold)
                 .thenApplyAsync(this::textOf, caller.claim())
-                .whenComplete((text, failure) -> {
-                    caller.claim().hold(0);
-                    if (failure == null) {
-                        send(text);
-                    } else if (hasBegun) {
-                        caller.endEvents(failure);
-                    } else {
-                        refusal.completeExceptionally(failure);
-                    }
-                });
+                .whenComplete((text, failure) -> caller.claim().hold(0))
+                .copy();
+        if (isDismissed) {
+            onDismissal();
+        }
+        var unused = step.whenComplete((text, failure) -> {
+            if (failure == null) {
+                send(text);
+            } else if (hasBegun) {
+                caller.endEvents(Answer.ofFailure(failure));
+            } else {
+                refusal.completeExceptionally(failure);
+            }
+        });
     }
 
     private void send(String text) {
         if (!hasBegun) {
             hasBegun = true;
-            caller.beginEvents();
+            caller.beginEvents(
+                    hawser.feeds().speaks().test(Head.CLUSTER_VERSION) ? HEX.toHexDigits(hawser.cluster()) : null);
         }
         caller.send(text).addListener(written -> {
             if (written.isSuccess()) {
@@ -89,8 +111,13 @@ final class WatchStream {
             LiveScan.Whole whole = lot.whole();
             boolean isDue = owesTime || System.nanoTime() - lastEventNanos > QUIET_NANOS;
             if (whole != null && (isDue || !lot.items().isEmpty())) {
-                text.append("id: %s\ndata: {\"time\":%s,\"entries\":[%s]}\n\n"
-                        .formatted(whole.position(), whole.time(), entries));
+                long fresh = freshness.millisAt(whole.time());
+                text.append("id: %s\ndata: {\"time\":%s,%s\"entries\":[%s]}\n\n"
+                        .formatted(
+                                whole.position(),
+                                whole.time(),
+                                fresh < 0 ? "" : "\"freshMillis\":" + fresh + ",",
+                                entries));
                 // Other commits may have the time of the last, and so the time that was told may lie just before it.
                 owesTime = !lot.items().isEmpty();
                 lastEventNanos = System.nanoTime();

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Checks the head of each HTTP request. The first one decides whether the connection is a WebSocket, or is for the JSON interface. */
@@ -26,6 +27,9 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     /** A page sends no origin when it reads from its own site, and the owner of a public name can point that at this server. */
     private static final Pattern PRIVATE_HOST =
             Pattern.compile("(?i)([^.]*|[0-9.]+|.*\\.(localhost|local|internal|svc))(:\\d+)?");
+
+    /** A server must accept this form of an address, whose host then counts in place of the header's. */
+    private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]+)(/.*)");
 
     private final Watchdog watchdog;
     private final boolean anyOrigin;
@@ -47,6 +51,7 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
                 new HttpServerCodec(new HttpDecoderConfig()
                         .setMaxInitialLineLength(MAX_ADDRESS_BYTES)
                         .setMaxHeaderSize(MAX_HEADER_BYTES)),
+                new RequestTags(),
                 this);
     }
 
@@ -63,6 +68,10 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
     }
 
     private void check(ChannelHandlerContext context, HttpRequest request) {
+        Matcher absolute = ABSOLUTE_FORM.matcher(request.uri());
+        if (absolute.matches()) {
+            request.setUri(absolute.group(2)).headers().set(HttpHeaderNames.HOST, absolute.group(1));
+        }
         boolean isForApi = request.uri().startsWith(HttpApi.PREFIX);
         Throwable flaw = request.decoderResult().cause();
         hasRefused = true;
@@ -120,7 +129,7 @@ final class HttpEntrance extends ChannelInboundHandlerAdapter {
 
     private void choose(ChannelPipeline pipeline, boolean isForApi) {
         if (!hasChosen && isForApi) {
-            watchdog.allowPreface(HttpApi.MAX_BODY_BYTES);
+            watchdog.allowBody(HttpApi.MAX_BODY_BYTES);
             api.addTo(pipeline);
         } else if (!hasChosen) {
             webSocket.addTo(pipeline);

@@ -65,6 +65,7 @@ final class ProtocolDetector {
             var api = new HttpApi(
                     services.lanes().loops().get(lane),
                     link -> services.lanes().acceptor().accept(lane, link),
+                    services.lanes().isPredecessor(),
                     watchdog::onMessage,
                     quota.httpRoom(),
                     quota.unreadBy(channel));

@@ -37,6 +37,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     private @Nullable Future<?> check;
     private boolean stranger = true;
     private int maxStrangerBytes = 2 * MAX_FIRST_MESSAGE_BYTES;
+    private boolean awaitsBody;
     private long messages;
     private long partialBytes;
 
@@ -85,6 +86,12 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
     /** Makes room for what a protocol sends ahead of its first message. */
     void allowPreface(int bytes) {
         maxStrangerBytes += bytes;
+    }
+
+    /** Makes room for the body of a first request, which may come as slowly as a later message. */
+    void allowBody(int bytes) {
+        allowPreface(bytes);
+        awaitsBody = true;
     }
 
     /** Is told of each whole message. */
@@ -160,7 +167,7 @@ final class Watchdog extends ChannelInboundHandlerAdapter {
 
     private void checkProgress(long messagesThen, long bytesThen) {
         check = null;
-        if (stranger) {
+        if (stranger && !awaitsBody) {
             drop("it sent no whole message in time");
         } else if (partialBytes > 0) {
             boolean heldBack = !channel.config().isAutoRead();

@@ -13,6 +13,7 @@ import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,25 @@ class WatchdogTest {
         }
 
         assertThat(honest.isOpen()).isTrue();
+    }
+
+    /** See journal/bugs/curls-large-commit-is-cut-off-after-ten-seconds.md. */
+    @Test
+    void aFirstRequestsBodyMayTakeAsLongAsItKeepsComing() {
+        var channel = new EmbeddedChannel(DefaultChannelId.newInstance());
+        channel.freezeTime();
+        var watchdog = new Watchdog(channel, quota, 0, Duration.ofSeconds(10));
+        channel.pipeline().addLast(watchdog);
+        watchdog.allowBody(1 << 20);
+
+        for (int bytes : List.of(20_000, 20_000, 20_000, 10_000)) {
+            assertThat(channel.isOpen()).isTrue();
+            channel.writeInbound(Unpooled.buffer().writeZero(bytes));
+            channel.advanceTimeBy(10, TimeUnit.SECONDS);
+            channel.runScheduledPendingTasks();
+        }
+
+        assertThat(channel.isOpen()).isFalse();
     }
 
     private static ByteBuf message(int bytes) {

@@ -159,7 +159,7 @@ public final class Applier {
         } else if (command instanceof Command.NoteName note) {
             state.recorder().noteName(note.share(), note.name());
         } else if (command instanceof Command.ChangeConsumer change) {
-            state.consumers.apply(change.change(), index);
+            state.consumers.apply(change.change(), index, state.last);
         } else if (command instanceof Command.Fence fence) {
             state.ledger.recordFence(fence.id());
         } else if (command instanceof Command.WideFence fence) {
