@@ -40,6 +40,7 @@ final class Membership {
         if (world.versions().hasLeft(directory.releases().version()) && !world.keepToOwnRelease()) {
             world.halt(whyTooOld(directory, self.id(), world.versions()));
         }
+        world.noteDirectory(directory.history().risingVersion());
         Layout before = announced;
         Layout layout = directory.layout();
         announced = layout;

@@ -35,6 +35,9 @@ public interface World {
     /** Tells the mesh where a server is. Any loop may call it. */
     void locate(int server, String address);
 
+    /** Tells the mesh how new this server's directory is. Any loop may call it. */
+    default void noteDirectory(long risingVersion) {}
+
     /** Asks the other members, and tells whether any that answers runs an earlier release. It blocks. */
     default boolean findsOlderRelease(Layout layout) {
         return false;

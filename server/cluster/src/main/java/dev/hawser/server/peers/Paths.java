@@ -146,7 +146,7 @@ public final class Paths implements Mesh {
 
         Map<Integer, Integer> ways = new HashMap<>();
         // One that is not heard cannot say whether it hears, so that way is not trusted either.
-        for (int server : those(others, peer -> liveness.isUnheard(peer) || missesSelf(peer))) {
+        for (int server : those(others, peer -> misses(peer) || missesSelf(peer))) {
             List<Integer> neighbours = those(others, peer -> canRelay(peer, server));
             if (!neighbours.isEmpty()) {
                 ways.put(server, neighbours.get(Math.floorMod(self() + server, neighbours.size())));
@@ -160,7 +160,7 @@ public final class Paths implements Mesh {
         relaying.forEach(this::tellOf);
         inTouch = those(others, peer -> !liveness.isUnheard(peer) && !missesSelf(peer));
         countCuts(others);
-        return new ToServer.Gaps(those(others, liveness::isUnheard), those(others, this::missesSelf));
+        return new ToServer.Gaps(those(others, this::misses), those(others, this::missesSelf));
     }
 
     /** Tells whether a third server reaches one that this server does not. */
@@ -199,6 +199,11 @@ public final class Paths implements Mesh {
         silenceMicrosByCut = counted;
     }
 
+    /** A bad path is told like a silent one, so that the peer takes a way round too. */
+    private boolean misses(int peer) {
+        return liveness.isUnheard(peer) || direct.hasBadPathTo(peer);
+    }
+
     private boolean missesSelf(int peer) {
         ToServer.Gaps gaps = gapsByServer.get(peer);
         return gaps != null && gaps.unheard().contains(self());
@@ -207,7 +212,7 @@ public final class Paths implements Mesh {
     /** Tells whether the peer is in touch both with this server and with the target. */
     private boolean canRelay(int peer, int target) {
         ToServer.Gaps gaps = gapsByServer.get(peer);
-        return !liveness.isUnheard(peer)
+        return !misses(peer)
                 && gaps != null
                 && !missesSelf(peer)
                 && !gaps.unheard().contains(target)

@@ -18,6 +18,7 @@ class PathsTest {
     private static final int PEER = 7;
 
     private long nowMicros;
+    private boolean isPathBad;
     private final Paths paths = new Paths(new NoMesh(), () -> nowMicros, Silence.SHIPPED);
     private final Leaders.Group group = paths.leaders().group(GROUP);
 
@@ -61,6 +62,20 @@ class PathsTest {
         assertThat(group.seemsLeaderless()).isFalse();
         assertThat(paths.tickServers(Set.of(PEER)).unheard()).isEmpty();
         assertThat(paths.liveness().isUp(PEER)).isTrue();
+    }
+
+    @Test
+    void aServerThatIsHeardOverABadPathIsBypassedToo() {
+        Set<Integer> others = Set.of(PEER, PEER + 1);
+        paths.tickServers(others);
+        paths.onGaps(PEER + 1, new ToServer.Gaps(List.of(), List.of()));
+        paths.tickServers(others);
+        assertThat(paths.hasWayRoundTo(PEER)).isFalse();
+
+        isPathBad = true;
+
+        assertThat(paths.tickServers(others).unheard()).containsExactly(PEER);
+        assertThat(paths.hasWayRoundTo(PEER)).isTrue();
     }
 
     @Test
@@ -131,7 +146,12 @@ class PathsTest {
         }
     }
 
-    private static final class NoMesh implements Mesh {
+    private final class NoMesh implements Mesh {
+        @Override
+        public boolean hasBadPathTo(int server) {
+            return isPathBad && server == PEER;
+        }
+
         @Override
         public int self() {
             return 1;

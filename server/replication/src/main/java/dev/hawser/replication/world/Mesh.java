@@ -44,6 +44,11 @@ public interface Mesh {
         send(to, message);
     }
 
+    /** Tells whether the path to a server has lately carried small messages, such as heartbeats, and no others. Any loop may call it. */
+    default boolean hasBadPathTo(int server) {
+        return false;
+    }
+
     /** Tells whether a large message for the mailbox is on its way: it has neither arrived nor been lost. Any loop may call it. */
     default boolean isCarrying(Mailbox to) {
         return false;

@@ -16,11 +16,15 @@ final class AddressBook {
     /** Servers start and restart at different moments, which is not worth a warning. */
     private static final long QUIET_MICROS = Micros.ofSeconds(5);
 
+    /** Trying such a path again holds its messages up for seconds. */
+    private static final long BAD_PATH_MICROS = Micros.ofSeconds(60);
+
     private record Trouble(long sinceMicros, @Nullable String logged) {}
 
     private final Map<Integer, String> routes;
     private final Map<Integer, String> addresses;
     private final Map<Integer, String> listed = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> badPathUntilMicros = new ConcurrentHashMap<>();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
 
     AddressBook(Map<Integer, String> seeds, Map<Integer, String> routes) {
@@ -50,6 +54,17 @@ final class AddressBook {
         return listed.keySet().stream()
                 .filter(server -> !troubles.containsKey(server))
                 .toList();
+    }
+
+    void passesOnlyGreetings(int server, long nowMicros) {
+        if (!hasBadPathTo(server, nowMicros)) {
+            LOG.warn("The path to server {} carries greetings, and little else. Check its MTU", server);
+        }
+        badPathUntilMicros.put(server, nowMicros + BAD_PATH_MICROS);
+    }
+
+    boolean hasBadPathTo(int server, long nowMicros) {
+        return nowMicros < badPathUntilMicros.getOrDefault(server, Long.MIN_VALUE);
     }
 
     synchronized void reached(int server) {

@@ -8,6 +8,7 @@ import dev.hawser.net.channel.Tagged;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,7 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
                         verdict -> {
                             switch (verdict) {
                                 case ADMITTED -> admit(channel, heard, answer);
-                                case TWIN -> refuseTwin(channel, heard.from());
+                                case TWIN -> refuseTwin(channel, heard);
                                 case TRY_AGAIN -> channel.close();
                             }
                         },
@@ -72,10 +73,17 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void refuseTwin(Channel channel, int server) {
+    private void refuseTwin(Channel channel, Greeting heard) {
+        int server = heard.from();
         String address = String.valueOf(mesh.addressBook().addressOf(server));
         LOG.warn("Refused a second server {}, from {}: the first runs at {}", server, channel.remoteAddress(), address);
-        sayAndClose(channel, new Tagged(Tags.TWIN, address.getBytes(StandardCharsets.UTF_8)));
+        byte[] text = address.getBytes(StandardCharsets.UTF_8);
+        byte[] dated = ByteBuffer.allocate(Long.BYTES + text.length)
+                .putLong(mesh.directoryVersion())
+                .put(text)
+                .array();
+        sayAndClose(
+                channel, heard.isOfOlderRelease() ? new Tagged(Tags.TWIN, text) : new Tagged(Tags.TWIN_AS_OF, dated));
     }
 
     private static void sayAndClose(Channel channel, Tagged lastWords) {

@@ -60,6 +60,7 @@ public final class NettyMesh implements Mesh {
     private final AtomicLong bytesFromOtherThreads = new AtomicLong();
     private final SpareConnections spareConnections = new SpareConnections(this);
     private volatile long clusterId;
+    private volatile long directoryVersion;
     private volatile Versions spoken = Versions.CLUSTER;
     private volatile boolean hasMetOlderRelease;
 
@@ -156,6 +157,11 @@ public final class NettyMesh implements Mesh {
         return own != null ? own.queuedBytes() >= LARGE_MESSAGE_BYTES : carriedByMailbox.containsKey(to);
     }
 
+    @Override
+    public boolean hasBadPathTo(int server) {
+        return addressBook.hasBadPathTo(server, loops.get(0).nowMicros());
+    }
+
     /** Changes the number of large messages that are on their way to a mailbox. */
     void countCarried(int server, int tag, int change) {
         carriedByMailbox.merge(
@@ -247,6 +253,15 @@ public final class NettyMesh implements Mesh {
     /** Notes a server's address from the directory. */
     public void locate(int server, String address) {
         addressBook.listed(server, address);
+    }
+
+    /** Notes how new this server's directory is. See {@link Runs}. */
+    public void noteDirectory(long risingVersion) {
+        directoryVersion = risingVersion;
+    }
+
+    long directoryVersion() {
+        return directoryVersion;
     }
 
     /** Takes over an accepted channel whose preamble was a server's, and runs the task once it has proved to be one. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A greeting from another run mostly means a restart. To tell that from a <em>twin</em>, such as a copied data folder or
  * a mistaken id, the address at which the server was known is asked who is there. If some other run answers, the two were
  * alive at once, whatever the delays, and the one that greeted must end. If nobody does, it takes the id over, and should
- * the earlier run have been only paused, that one is the twin when it greets again. Any thread may call it.
+ * the earlier run have been only paused, that one is the twin when it greets again. A judge may have been paused along with it, so a
+ * run ends only at the word of one whose directory is as new as its own. Any thread may call it.
  */
 final class Runs {
     /** No process has this run. */

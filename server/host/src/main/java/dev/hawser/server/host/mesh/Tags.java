@@ -26,6 +26,9 @@ final class Tags {
     /** An empty message that follows each large one, and that the receiver sends back. */
     static final int RECEIPT = -7;
 
+    /** Like {@link #TWIN}, after eight bytes with the version of the judge's directory. Releases before 0.7.0 do not know it. */
+    static final int TWIN_AS_OF = -8;
+
     /** Is added to a mailbox's tag for {@link NettyMesh#sendUnhurried}. */
     static final int UNHURRIED = 1 << 30;
 

@@ -303,6 +303,24 @@ class NettyMeshTest {
         }
     }
 
+    @Test
+    void aPathThatLosesAllLargePacketsIsFoundOut() throws Exception {
+        open(two, 0);
+        try (var path = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            inBackground(() ->
+                    passOnlySmallPackets(path, Addresses.parse(two.address()).getPort()));
+            one.mesh.locate(2, "127.0.0.1:" + path.getLocalPort());
+            sendUntilDelivered();
+            assertThat(one.mesh.hasBadPathTo(2)).isFalse();
+
+            while (!one.mesh.hasBadPathTo(2)) {
+                one.mesh.send(group(2, 0), new byte[3_000]);
+                Thread.sleep(50);
+            }
+            assertThat(delivered).noneMatch(delivery -> delivery.message().length > 1);
+        }
+    }
+
     private static void passOnlySmallPackets(ServerSocket path, int port) throws IOException {
         while (true) {
             Socket near = path.accept();
@@ -458,6 +476,26 @@ class NettyMeshTest {
             paused.complete(null);
 
             sendUntilToldToEnd(one, standIn.address());
+        }
+    }
+
+    @Test
+    void aServerEndsAsATwinOnlyOnceItsJudgeKnowsAsMuchAsItself() throws Exception {
+        two.mesh.joinCluster(0xA);
+        two.mesh.noteDirectory(5);
+        open(two, 0);
+        sendUntilDelivered();
+
+        try (var replacement = new Endpoint(1, Map.of("seeds.2", two.address()))) {
+            replacement.mesh.noteDirectory(6);
+            while (replacement.mesh.counters().failedConnections().sum() < 3 && replacement.failures.isEmpty()) {
+                replacement.mesh.send(group(2, 0), new byte[2]);
+                Thread.sleep(10);
+            }
+            assertThat(replacement.failures).isEmpty();
+
+            two.mesh.noteDirectory(6);
+            sendUntilToldToEnd(replacement, one.address());
         }
     }
 

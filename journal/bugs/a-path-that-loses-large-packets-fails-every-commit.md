@@ -1,0 +1,17 @@
+# A path that lost only its large packets failed every commit of a gateway
+
+Reports: none. Harm: broken promise. State: fixed.
+
+**Found by** a tester of the servers' core.
+
+**How it showed.** One path between a gateway and the leader dropped packets of over 1,400 bytes, as a tunnel with a wrong MTU does. Each commit of 3 KB ended as unknown after its whole deadline. Cutting the same path wholly cost 1.3 s.
+
+**Cause.** A way round was chosen only by heartbeats, which are small and have a connection of their own.
+
+**Fix.** A connection that falls silent is dialled again at once. If that is greeted within 0.3 s, twice in five seconds, the path counts as bad for a minute, like one that is cut. Both ends take a way round it, and `status` and the log name it.
+
+We first counted connections that fell silent within two seconds of their greeting. That took 14 s, as an attempt is repeated ever more rarely, and so meets an older connection. With each end finding out for itself, it took 9.7 s.
+
+**Cost.** Calls wait for a few seconds when the fault begins, and again each minute while it lasts. A receiver whose stalls twice end at just that moment gets a minute of detours.
+
+**Test.** `NettyMeshTest.aPathThatLosesAllLargePacketsIsFoundOut` and `PathsTest.aServerThatIsHeardOverABadPathIsBypassedToo`.
