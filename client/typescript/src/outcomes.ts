@@ -14,7 +14,8 @@ export type AbortReason =
 
 /**
  * - `tooLate`: its body took most of its deadline, or the deadline was too short for it to be sent at all.
- * - `tooSlow`: it needs a longer turn on a busy object than it may have. See the option `longRunning`.
+ * - `tooSlow`: it needs a longer turn on a busy object than it may have. See the option `longRunning`. Or a call that was started later
+ *   has written the same entry first.
  * - `staleView`: this process's view stood still or lagged, so it had no snapshot that was recent enough.
  * - `slowLink`: round trips to the gateway take too long for its deadline.
  * - `clusterFull`: it would grow the data, and some server's memory is full. Reads and deletes go on.

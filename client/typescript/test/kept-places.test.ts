@@ -139,7 +139,10 @@ test('a quick call does not wait in its process behind a slow one', async () => 
 
   for (const [i, id] of ids.entries()) {
     const bodyMs = i === 0 ? 300 : 0;
-    void hawser.tryTransact((tx) => ((spentMs += bodyMs), yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`)), { id });
+    void hawser.tryTransact(
+      (tx) => ((spentMs += bodyMs), yard.put(tx, i === 0 ? 'hot' : 'copy', `${yard.get(tx, 'hot')}!`)),
+      { id },
+    );
     await gateway.deny(id, 'hot', 7 + i);
   }
 

@@ -402,3 +402,23 @@ test('a gateway is told once how long an unanswered attempt may wait', async () 
 
   expect(gateway.sent('timeLeft').map(({ micros }) => Math.round(micros / 1e6))).toEqual([9]);
 });
+
+// journal/bugs/an-overloaded-entry-aborts-calls-as-conflicts.md
+test('calls that run out of time behind a backlog on one entry are refused as an overload', async () => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const rewrite = (tx: Transaction) => yard.put(tx, 'hot', `${yard.get(tx, 'hot')}!`);
+  const calls = Array.from({ length: 30 }, () => hawser.tryTransact(rewrite, { deadlineMs: 2000 }));
+
+  for (let step = 0; step < 15; step++) {
+    await gateway.endFrame(100 + step, gateway.lastProbe);
+    const sent = gateway.sent('submit').slice(step);
+    await gateway.commitAll(
+      sent.map(({ id }) => id),
+      101 + step,
+    );
+    await vi.advanceTimersByTimeAsync(170);
+  }
+
+  const endings = (await Promise.all(calls)).map((outcome) => ('reason' in outcome ? outcome.reason : outcome.status));
+  expect(new Set(endings)).toEqual(new Set(['committed', 'overloaded']));
+});

@@ -6,7 +6,7 @@ import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
 
-test('updates of an unopened share commit in order though the first fetch of one is held up', async () => {
+test('updates of an unopened share end as the last though the first fetch of one is held up', async () => {
   const office = await cluster.connect();
   const stored = (await office.create('order/fetch')).map<{ text: string }>('notes').withShape({ text: 'string' });
   await office.transact((tx) => stored.put(tx, 'a', { text: '' }));
@@ -25,7 +25,7 @@ test('updates of an unopened share commit in order though the first fetch of one
   let release = () => {};
   const page = await cluster.connect({ openSocket });
   const notes = (await page.remote(stored.share)).map<{ text: string }>('notes').withShape({ text: 'string' });
-  const type = (text: string) => page.transact((tx) => void notes.update(tx, 'a', { set: { text } }));
+  const type = (text: string) => page.tryTransact((tx) => void notes.update(tx, 'a', { set: { text } }));
 
   const held = new Promise<void>((resume) => (onHeld = resume));
   const first = type('x');
@@ -33,8 +33,10 @@ test('updates of an unopened share commit in order though the first fetch of one
   const second = type('xy');
   await Promise.race([second, sleep(1_000)]);
   release();
-  await Promise.all([first, second]);
+  const [early, late] = await Promise.all([first, second]);
 
+  expect(late.status).toBe('committed');
+  expect('reason' in early ? early.reason : early.status).toMatch(/^(committed|tooSlow)$/);
   expect(await office.transact((tx) => stored.get(tx, 'a'))).toEqual({ text: 'xy' });
 });
 
@@ -102,3 +104,46 @@ test.each(['put', 'set', 'setAndAdd'])(
     expect(mostInFlight).toBeGreaterThan(10);
   },
 );
+
+// journal/bugs/updates-of-different-fields-queue-up-in-typescript.md
+test('updates of different fields are all sent before any is answered', async () => {
+  const [page, proxy] = await cluster.connectByProxy();
+  const office = await cluster.connect();
+  const [notes, stored] = [notesIn(await page.create('order/fields')), notesIn(await office.open('order/fields'))];
+  await page.transact((tx) => notes.put(tx, 'a', { text: '', edits: 0 }));
+
+  proxy.hold('toProcess');
+  const updates = [{ add: { edits: 1 } }, { set: { text: 'x' } }, { add: { edits: 1 } }];
+  const calls = updates.map((update) => page.tryTransact((tx) => void notes.update(tx, 'a', update)));
+
+  await expect.poll(() => stored.get(office.snapshot(), 'a')).toEqual({ text: 'x', edits: 2 });
+  proxy.heal();
+  await Promise.all(calls);
+});
+
+// journal/bugs/an-unknown-call-commits-over-a-later-one.md
+test('a call that has ended as unknown is resolved before a later one goes', async () => {
+  const office = await cluster.connect();
+  const stored = notesIn(await office.create('order/unknown'));
+  await office.transact((tx) => stored.put(tx, 'a', { text: '', edits: 0 }));
+  const held: (() => void)[] = [];
+  let isHolding = true;
+  const openSocket = (url: string) => {
+    const socket = new WebSocket(url);
+    const send = socket.send.bind(socket);
+    socket.send = (packet: Uint8Array) =>
+      isHolding && Buffer.from(packet).includes('the first text') ? held.push(() => send(packet)) : send(packet);
+    return socket;
+  };
+  const page = await cluster.connect({ openSocket });
+  const notes = notesIn(await page.open(stored.share));
+  await page.transact((tx) => notes.require(tx, 'a'));
+  const first = await page.tryTransact((tx) => WAYS.put!(tx, notes, 'the first text'), { deadlineMs: 1_000 });
+
+  await page.transact((tx) => WAYS.put!(tx, notes, 'last'));
+  isHolding = false;
+  held.forEach((release) => release());
+
+  expect(first.status).not.toBe('committed');
+  expect(await page.transact((tx) => notes.require(tx, 'a').text)).toBe('last');
+});

@@ -48,6 +48,38 @@ export function renderRanges(addresses: string, name: string, bounds: [string, s
   );
 }
 
+/** The letters whose calls have committed, and how many calls are under way. */
+const typing = { saved: [] as string[], pending: 0 };
+export const typed = () => typing;
+
+/** Shows a field that saves each keystroke. */
+export function renderField(addresses: string, name: string, way: 'put' | 'update'): void {
+  root.render(
+    <HawserProvider addresses={addresses} deadlineMs={60_000} shortcuts="toGivenGateways">
+      <Field name={name} way={way} />
+    </HawserProvider>,
+  );
+}
+
+function Field({ name, way }: { name: string; way: 'put' | 'update' }) {
+  const hawser = useHawser();
+  const share = useShare(name);
+  const notes = share?.map<{ text: string }>('notes').withShape({ text: 'string' });
+  const shown = useLiveQuery(hawser, (now) => notes?.get(now, 'n')?.text, [share]);
+  async function save(text: string) {
+    typing.pending++;
+    const { status } = await hawser.tryTransact(
+      (tx) => void (way === 'put' ? notes!.put(tx, 'n', { text }) : notes!.update(tx, 'n', { set: { text } })),
+      { optimistic: true },
+    );
+    if (status === 'committed') typing.saved.push(text.at(-1)!);
+    typing.pending--;
+  }
+  return (
+    shown !== undefined && <input aria-label="Note" value={shown} onChange={({ target }) => void save(target.value)} />
+  );
+}
+
 function SomeSlots({ name, from, to }: { name: string; from: string; to: string }) {
   const share = useShare(name, { ranges: [{ collection: 'slots', from, to }] });
   const slots = useLiveQuery(useHawser(), (now) => share?.map<string>('slots').scan(now, { from, to }), [share]);

@@ -260,3 +260,32 @@ test('so does one that replaces the only other in one render', async () => {
 
   await expect.poll(shown).toBe('b=0;a=0;');
 });
+
+// journal/bugs/typed-letters-are-lost-on-a-slow-link.md
+test.for([
+  { way: 'update', isCut: false },
+  { way: 'put', isCut: true },
+])('a field that saves by $way at a round trip of 500 ms loses no letter (cut: $isCut)', async ({ way, isCut }) => {
+  const hawser = await Hawser.connect(addresses, { deadlineMs: 60_000 });
+  onTestFinished(() => hawser.close());
+  const notes = (await hawser.create(`typed-${way}`)).map<{ text: string }>('notes').withShape({ text: 'string' });
+  await hawser.transact((tx) => notes.put(tx, 'n', { text: '' }));
+  const { page, proxy, call } = await visitHarness();
+  proxy.delayMs = 250;
+  await call('renderField', proxy.address, notes.share, way);
+  const letters = 'abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ';
+
+  await page.getByLabel('Note').pressSequentially(letters.slice(0, 26), { delay: 150 });
+  if (isCut) proxy.cut();
+  proxy.heal();
+  await page.getByLabel('Note').pressSequentially(letters.slice(26), { delay: 150 });
+
+  await expect.poll(() => call('typed'), { timeout: 90_000 }).toMatchObject({ pending: 0 });
+  const { saved } = (await call('typed')) as { saved: string[] };
+  const stored = await hawser.transact((tx) => notes.require(tx, 'n').text);
+  // A call that begins while the page has no session is refused, and its letter is taken back.
+  expect(saved.filter((letter) => !stored.includes(letter))).toEqual([]);
+  expect(saved.length).toBeGreaterThan(10);
+  expect([...letters].filter((letter) => stored.includes(letter)).join('')).toBe(stored);
+  await expect.poll(() => page.getByLabel('Note').inputValue()).toBe(stored);
+});

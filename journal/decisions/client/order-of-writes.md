@@ -6,7 +6,36 @@
 
 A page saved each keystroke without waiting for the last. After a failover [the text ended as an earlier keystroke](../../bugs/typed-text-ends-as-an-earlier-keystroke.md), though every call had committed. Java's asynchronous calls did the same, and need no fault for it, since their bodies run side by side. The order must hold by default, and must not slow calls on other keys, commuting updates or hot keys.
 
-## Options
+## The rule
+
+Release 0.6.0 predicted the order and never checked it. A wave went because a later call was expected to overwrite it, entries were known by a hash, and after 250 ms an unknown body was taken to write nothing. Testers found eight ways in which a wrong prediction lost a confirmed write.
+
+`safety/WriteOrder` now has the rule and its argument, in both clients, and no clock. A call waits for earlier calls that clash with it, and is refused if a later one has been sent past it. `OrderWaits` has the timeouts, which decide only how often that happens. A review ran the generated test's first form on these options, with 300 seeds and 2,305 calls.
+
+| Option | Wrong seeds | Refused calls | Of 3,000 writes at 50 ms, committed in 2 s |
+|---|---|---|---|
+| 0.6.0 | 35 | 0 | 3,000 |
+| First in, first out, with exact keys | 10 | 0 | 37 |
+| The rule | 0 | 42 | 3,000 |
+| **The rule, waiting 3 s for a fetch in Java** | **0** | **1** | 3,000 |
+
+A sequence number at the leader would also order a backlog whose last call fails, which [is still open](../../bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md). It needs replicated state for each connection and entry, and was not built. Sending the last call first, and the others without their overwritten writes, would need nothing of the servers, but would confirm writes that are in no history.
+
+These are the changes to the review's prototype.
+
+- **Only blind calls go together.** A call that has read something can lose and run again, so the prototype's backlogs needed no fault to swap. Nothing passes a write that went alone either, which keeps three overlapping writes in strict order.
+- **A line remembers what was sent while any earlier call lives,** and not only for slow ones. So a rerun that overwrites a further entry is ordered too. We left out the entries that a rerun picks or reads first. Refusing those would fail a transfer that found no funds at first, and a move to a slot that a later move has emptied.
+- **An unknown call keeps its place until it is resolved.** Sending its attempt again would need only its own groups, but would apply it long after its caller had left. At first it kept all its places, until a test of turns showed that every hot rewrite then waited for a resolution. It needs none where it has read.
+- **A computed field is overwritten** unless it rests on its own former value.
+- **A slow call that has lost keeps its place.** Giving it up would now mean a refusal whenever its own thread writes the entry too.
+
+## Seed 31
+
+With the prototype, this seed of the simulation broke the bound on fairness: a call waited for ten commits of three processes. Its process had no other call, and it never waited in the order. It made its two tries without a turn, and was then raced in two turns, as a quick call may be: the leader readied the next holder after 6.1 and 3.1 ms, and its attempts came after 7.8 and 7.3 ms. It won the third. So the patches only dealt a new story, and the unfairness is that of [hopeful turns](hopeful-turns.md). We had guessed that the second try alone explained it.
+
+## How 0.6.0 came to its waves
+
+### Options
 
 | Option | Verdict |
 |---|---|
@@ -15,25 +44,25 @@ A page saved each keystroke without waiting for the last. After a failover [the 
 | A guard that names the call before, judged by the leader | It was built for 0.5.0 and undone: one stray attempt abandoned all behind it, and 2,500 of 3,000 were refused. It also needs a new message |
 | An optional call that replaces the write that waits | The default stays wrong, and a replaced call has no outcome |
 | Merge the waiting calls into one attempt | Each call has its own id and guards, and must fail alone |
-| **Waves** | Chosen. It needs nothing of the servers |
+| **Waves** | Chosen then. It needs nothing of the servers |
 
 Only the end matters. So a call may go without waiting if a later call that is held back overwrites it anyway, and the last goes once all others have committed. The 3,000 updates commit within 2 s on that link, which `TypedTextTest` holds. Small waves take turns, so that typed text does not flicker without a second fault. A wave of eight is bulk traffic, and stays open.
 
 An update marks its entry as commuting, and each field that it sets as overwritten. So updates of different fields, adds and computed updates never wait for each other. A call that has read the entry goes alone, as it would conflict anyway.
 
-## What went wrong
+### What went wrong
 
 - **Calls that pick other keys.** At first a call held its place at whatever its last run had written. In `CrowdedShareTest`, commits fell from over 1,100 to 5, since moves queued for each other's slots. Keeping only the entries that every run has written gave 1,084, against a least of 1,184. A call now also runs once more before it queues, if the process's reruns tend to pick other keys, and the test passes.
 - **A stuck glimpse.** We first let a TypeScript call keep its place while it waited for a lost group, which brought back [a fixed bug](../../bugs/an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md). It now keeps its place only in the shares that it waits for.
 
-## What it costs
+### What it costs
 
 - Two blind writes of one entry take two round trips, where they took one. Writes of one entry that alternate between kinds, such as puts and updates, take one each.
 - In Java nobody can know what a body writes before it has run. So a call that writes waits for the first runs of its thread's earlier calls, for about 250 ms at most. A thread that starts slow and quick bodies together slows the quick ones by that, unless it declares the slow ones long.
 - If the last call fails, the entry ends as one of the wave before it, and not surely as the last of those.
 - Appends and the moves in a list are not ordered.
 
-## Runs that are cut short
+### Runs that are cut short
 
 At first, later calls waited only for a call's first run, however that ended. [That let them pass](../../bugs/a-stale-fetch-lets-a-write-overtake.md) a call that a fetch, a doubt or an exception had stopped before its writes.
 
@@ -48,7 +77,7 @@ Java waits for about 250 ms. TypeScript has no slow bodies beside which others c
 
 So a doubt that lasts for seconds still lets later writes of other entries pass, and each call that it stops delays the writes behind it once by that limit. In Java such a waiting write takes no room among the calls in flight, or a doubt would lower the throughput of the whole process.
 
-## Measured
+### Measured
 
 `hawser bench moves --scale 0.05` and `storm --writers 100` ran in turn with and without the order, for 6 s each, with one server. Server and client shared four cores of a machine whose load changed between the pairs, so only the figures of one row compare.
 
@@ -64,7 +93,7 @@ A further run of `moves` with no line for a sole writer had no partner, and gave
 
 On a quiet machine and at full scale, 0.5.0 gave 117,000, 137,000 and 140,000 commits a second with 1.095 attempts. With the order it was 117,000, 133,000 and 110,000 with 1.109.
 
-## Where the further attempts come from
+### Where the further attempts come from
 
 Counters in the client gave these figures for the first 150,000 commits of `moves --scale 0.05`.
 
@@ -82,7 +111,7 @@ We considered leaving out the calls that have read their entry. Validation seria
 
 The marks were a map of boxed hashes, and are now two arrays. The machine was too busy to time that.
 
-## The second reading
+### The second reading
 
 It found [a refusal in outages](../../bugs/the-last-write-is-refused-in-an-outage.md) and [an overtaking after a pause](../../bugs/a-pause-lets-a-write-overtake-a-quick-body.md). 167 seeds of the simulation passed with both fixes.
 

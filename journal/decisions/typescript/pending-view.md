@@ -12,6 +12,12 @@ A live query shows a confirmed snapshot with the optimistic transactions on top.
 
 A catch-up names no ids, so the third case cannot be decided. The view waits for as long as the call does. A share or range that is opened meanwhile has no copy of that earlier time, so it counts as in doubt. There is no wait for a run that has not been sent, or whose commit is in doubt, since the snapshot then surely lacks it. Nor is there one for a run whose share is closed or unavailable, which does not show anyway.
 
+## Calls that wait
+
+A call that waited for room had not run, and so [showed nothing](../../bugs/typed-letters-are-lost-on-a-slow-link.md). The view now asks a call to run whenever it has no run that stands on the confirmed snapshot. Such a run is counted, reads nothing that is pending, and is never sent. No run follows one that may commit, so the run that commits is always the body's last.
+
+Calls that rewrite the same entries have all read the confirmed value, and cannot show on top of each other. The last one shows, since the order of writes has it commit last. Our first attempt ran bodies on top of the pending writes, until the test of the last option below reminded us why that had been removed. Letting optimistic calls skip the queue would have mended only the first cause, and given up the limit on what is in flight.
+
 ## Options
 
 - **Hide a run whenever its keys change.** This was the first design, and it [garbled typed text](../../bugs/pending-writes-vanish-though-they-commit.md).

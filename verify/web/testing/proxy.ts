@@ -8,6 +8,9 @@ export class Proxy {
   /** How much it has passed on. */
   readonly bytes = { toGateway: 0, toProcess: 0 };
 
+  /** How long it keeps back all that it passes on, each way. */
+  delayMs = 0;
+
   readonly #sources = new Map<Socket, Direction>();
   readonly #held = new Set<Direction>();
   readonly #server = createServer((socket) => this.#accept(socket));
@@ -61,13 +64,18 @@ export class Proxy {
     source.setNoDelay();
     source.on('data', (bytes) => {
       this.bytes[direction] += bytes.length;
-      sink.write(bytes);
+      this.#afterDelay(() => sink.writable && sink.write(bytes));
     });
     source.on('error', () => sink.destroy());
     source.on('close', () => {
       this.#sources.delete(source);
-      sink.destroySoon();
+      this.#afterDelay(() => sink.destroySoon());
     });
     if (this.#held.has(direction)) source.pause();
+  }
+
+  #afterDelay(action: () => unknown): void {
+    if (this.delayMs > 0) setTimeout(action, this.delayMs);
+    else action();
   }
 }

@@ -17,7 +17,7 @@ export type Instruction =
   | { readonly op: 'load' | 'store' | 'return'; readonly name: Key }
   | { readonly op: Operator | Relation };
 
-const OPS = [
+export const OPS = [
   'constant',
   'load',
   'store',

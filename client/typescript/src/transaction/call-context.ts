@@ -10,9 +10,9 @@ import type { Admission } from './admission.js';
 import type { Ids } from './ids.js';
 import type { KeptPlaces } from './kept-places.js';
 import type { Lines } from './lines.js';
+import type { OrderWaits } from './order-waits.js';
 import type { Reruns } from './reruns.js';
 import type { Wakeups } from './wakeups.js';
-import type { WriteOrder } from './write-order.js';
 
 /** What a call may use of all that a connection's calls share. `Calls` keeps it, and describes each part. */
 export interface CallContext {
@@ -27,8 +27,9 @@ export interface CallContext {
   readonly places: KeptPlaces;
   readonly reruns: Reruns;
   readonly wakeups: Wakeups;
-  readonly order: WriteOrder;
+  readonly order: OrderWaits;
   readonly movedTo: Map<number, number>;
+  commits: number;
   readonly commitLimit: number;
   readonly version: number;
   readonly isViewStale: boolean;

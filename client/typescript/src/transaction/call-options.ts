@@ -1,3 +1,4 @@
+import type { Snapshot } from '../view/snapshot.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Answer } from './delivery.js';
 import type { Draft } from './draft.js';
@@ -43,6 +44,8 @@ export interface LongRunning {
 
 /** Hears of a call's steps as they happen, and so before any listener of the application runs. */
 export interface CallObserver {
+  /** Is given a way to run the body for show. The call then runs it once more before it is sent. */
+  onBegin(runForShow: (snapshot: Snapshot) => Draft | undefined): void;
   onRun(draft: Draft): void;
   onSent(): void;
   /** Is told the final answer to the last run's attempt. */

@@ -19,10 +19,10 @@ import type { Transaction } from './transaction.js';
 import type { Ids } from './ids.js';
 import { KeptPlaces } from './kept-places.js';
 import { Lines } from './lines.js';
+import { OrderWaits } from './order-waits.js';
 import { RecentOutages } from './recent-outages.js';
 import { Reruns } from './reruns.js';
 import { Wakeups } from './wakeups.js';
-import { WriteOrder } from './write-order.js';
 
 const MAX_CALLS = 100_000;
 const MAX_UNANSWERED_BYTES = 128 << 20;
@@ -40,7 +40,7 @@ export class Calls implements CallContext {
   readonly places = new KeptPlaces();
   readonly reruns = new Reruns();
   readonly wakeups = new Wakeups();
-  readonly order = new WriteOrder();
+  readonly order: OrderWaits;
   readonly fetcher: Fetcher;
   /** By share, the group to which a gateway has last said that it has moved. */
   readonly movedTo = new Map<number, number>();
@@ -48,6 +48,8 @@ export class Calls implements CallContext {
   commitLimit = Infinity;
   /** The session's version of the protocol, or 0 if it is the oldest. */
   version = 0;
+  /** How many calls have committed. */
+  commits = 0;
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();
@@ -69,6 +71,7 @@ export class Calls implements CallContext {
     readonly dropDeleted: (share: number) => void,
   ) {
     this.fetcher = new Fetcher(requests);
+    this.order = new OrderWaits(requests);
   }
 
   onVersion(version: number): void {
@@ -232,6 +235,7 @@ export class Calls implements CallContext {
   onTick(): void {
     this.admission.onMostAwaitingTurns(this.lines.mostAwaitingTurns);
     this.#review();
+    if (this.connection.isUp) this.order.onTick();
     this.#sweeps++;
     for (const call of [...this.#byId.values()]) call.refuseIfHopeless(this.#sweeps);
     for (const call of this.#byId.values()) {

@@ -7,6 +7,7 @@ import type { Write } from '../kernel/writes.js';
 import type { Outcome } from '../outcomes.js';
 import type { CallObserver } from '../transaction/call-options.js';
 import type { Draft } from '../transaction/draft.js';
+import { isExecuting } from '../transaction/running-body.js';
 import { ShareWriter } from '../transaction/share-writer.js';
 import { PENDING_MARK, ShareCopy } from '../view/share-copy.js';
 import type { Snapshot } from '../view/snapshot.js';
@@ -15,9 +16,13 @@ import type { Guard } from '../wire/attempt.js';
 
 type Copies = Snapshot['copies'];
 
-/** The latest run of an optimistic call. */
+/** An optimistic call, with its latest run. */
 interface Run {
-  readonly draft: Draft;
+  /** Has the body run on a confirmed snapshot only to show what it writes. */
+  readonly runForShow: (snapshot: Snapshot) => Draft | undefined;
+  draft?: Draft | undefined;
+  /** Whether an attempt has been sent, and not denied. */
+  isSent: boolean;
   /** Snapshots of this time and later hold its commit. */
   arrivedBy: number;
   /** Whether its attempt has been sent, and neither an answer nor a frame has told what became of that. */
@@ -34,11 +39,14 @@ interface Run {
  * A confirmed snapshot with the writes of optimistic transactions on top. Each shows whole or not at all, only while its reads and guards
  * hold there, and only until the snapshot has its commit. So the view is always one that those transactions could have left behind.
  *
+ * A call that waits may not have run yet, or its last run may be out of date. It then runs at once, so that it shows all the same. No body
+ * ever reads a pending write.
+ *
  * A commit can come ahead of its outcome, and is then known by its id. After a catch-up only the outcome tells whether it has come, so
  * the view stays on the snapshot from before until then. What is opened meanwhile is in doubt there.
  */
 export class PendingView {
-  /** In the order in which they ran, which is that of their attempts. */
+  /** In the order in which their calls began, which is that of their writes. */
   readonly #runs = new Set<Run>();
   #built: { copies: Copies; on: Copies; latest: Snapshot } | undefined;
 
@@ -57,7 +65,7 @@ export class PendingView {
       const copies = new Map(
         Array.from(latest.copies, ([name, copy]) => [name, copy.rewoundTo(base.copies.get(name))]),
       );
-      for (const run of this.#runs) if (!mayBeIn(run, base)) tryToShow(run.draft, copies);
+      for (const draft of this.#draftsToShowOn(latest.withCopies(new Map(copies), base))) tryToShow(draft, copies);
       this.#built = { copies, on: base.copies, latest };
     }
     this.#built.latest = latest;
@@ -66,25 +74,63 @@ export class PendingView {
 
   /** Shows the writes of the call that the function makes. */
   show<T>(commit: (observer: CallObserver) => Promise<Outcome<T>>): Promise<Outcome<T>> {
-    let run: Run | undefined;
-    const forget = () => run && this.#remove(run);
+    let run: Run;
+    const forget = () => this.#runs.has(run) && this.#remove(run);
     const outcome = commit({
-      onRun: (draft) => {
-        forget();
-        this.#runs.add((run = { draft, arrivedBy: Infinity, isUndecided: false }));
+      onBegin: (runForShow) => {
+        this.#runs.add((run = { runForShow, arrivedBy: Infinity, isSent: false, isUndecided: false }));
         this.#changed();
       },
-      onSent: () => run && (run.isUndecided = true),
-      onAnswer: (answer) => run && this.#decide(run, answer.kind === 'committed' ? answer.time : Infinity),
+      onRun: (draft) => {
+        [run.draft, run.isSent] = [draft, false];
+        this.#decide(run, Infinity);
+        this.#changed();
+      },
+      onSent: () => (run.isSent = run.isUndecided = true),
+      onAnswer: (answer) => {
+        run.isSent = answer.kind === 'committed';
+        this.#decide(run, answer.kind === 'committed' ? answer.time : Infinity);
+      },
     });
-    outcome.then(() => run?.arrivedBy === Infinity && forget(), forget);
+    outcome.then(() => this.#runs.has(run) && run.arrivedBy === Infinity && forget(), forget);
     return outcome;
+  }
+
+  /** Of calls that rewrite the same entries, only the last shows. Each has read what is confirmed, so it could not show on top of the others. */
+  #draftsToShowOn(confirmed: Snapshot): Draft[] {
+    const drafts: Draft[] = [];
+    const lastRewriters = new Map<string, Draft>();
+    for (const run of [...this.#runs].reverse()) {
+      const rewriters = new Set(entriesWrittenBy(run.draft).map(({ name }) => lastRewriters.get(name)));
+      if (mayBeIn(run, confirmed) || (rewriters.size === 1 && !rewriters.has(undefined))) continue;
+      const stands = () => run.draft !== undefined && standsIn(confirmed.copies, run.draft);
+      if (!stands() && this.#mayRunAgain(run)) run.draft = run.runForShow(confirmed) ?? run.draft;
+      if (!stands()) continue;
+      drafts.push(run.draft!);
+      for (const { name, isRead } of entriesWrittenBy(run.draft)) if (isRead) lastRewriters.set(name, run.draft!);
+    }
+    return drafts.reverse();
+  }
+
+  /** No run follows one that may commit, since a program may rely on that being its body's last. */
+  #mayRunAgain(run: Run): boolean {
+    return !isExecuting() && !run.draft?.remoteWriters.length && (!run.isSent || this.#mustLose(run));
+  }
+
+  /** Tells whether the view, which surely lacks the run's commit, has overwritten what the run has read. */
+  #mustLose({ draft, catchUp, isUndecided }: Run): boolean {
+    const isOverwritten = (writer: ShareWriter) => {
+      const copy = this.views.latest.copies.get(writer.base.name);
+      return copy?.doubts.length === 0 && copy.ranges.equals(writer.base.ranges) && !writer.readsStandIn(copy);
+    };
+    return isUndecided && !catchUp && draft!.shareWriters.some(isOverwritten);
   }
 
   #onFrame({ view, commits, catchUps }: Frame): void {
     if (this.#runs.size === 0) return;
     const ids = new Set(commits.map(([id]) => id));
     for (const run of this.#runs) {
+      if (!run.draft) continue;
       if (ids.has(run.draft.id)) this.#decide(run, view);
       if (!run.isUndecided || run.catchUp || catchUps.size === 0) continue;
       if (run.draft.parts().some(({ share, writes }) => writes.length > 0 && catchUps.has(share)))
@@ -106,7 +152,7 @@ export class PendingView {
     let base = latest;
     for (const run of this.#runs) {
       const { catchUp, draft } = run;
-      if (!catchUp?.before) continue;
+      if (!catchUp?.before || !draft) continue;
       // Neither of these outcomes will come soon, and a lost group must not hold the other shares still.
       if (latest.time === this.views.receivedTime && latest.isInDoubt(draft.id)) delete run.catchUp;
       else if (draft.shareWriters.some(({ base }) => !latest.copies.has(base.name))) catchUp.before = undefined;
@@ -137,13 +183,24 @@ const haveSameKeysOpen = (a: Snapshot, b: Snapshot): boolean =>
       return other?.identity === identity && other.ranges === ranges;
     }));
 
+const standsIn = (copies: Copies, { shareWriters, remoteWriters }: Draft): boolean =>
+  remoteWriters.length === 0 &&
+  shareWriters.every((writer) => {
+    const copy = copies.get(writer.base.name);
+    return copy?.id === writer.base.id && writer.readsStandIn(copy);
+  });
+
+const entriesWrittenBy = (draft: Draft | undefined) =>
+  (draft?.parts() ?? []).flatMap(({ share, writes }) => {
+    const writer = draft!.shareWriters.find(({ base }) => base.id === share)!;
+    return writes.map(({ key }) => ({ name: `${share}:${key}`, isRead: writer.hasRead(key) }));
+  });
+
 function tryToShow(draft: Draft, copies: Map<string, ShareCopy>): void {
-  if (draft.remoteWriters.length > 0 || draft.parts().every(({ writes }) => writes.length === 0)) return;
+  if (draft.parts().every(({ writes }) => writes.length === 0) || !standsIn(copies, draft)) return;
   const edited = draft.shareWriters.map((writer) => {
-    const { name, id } = writer.base;
-    const [copy, { guards, writes }] = [copies.get(name), writer.toPart()];
-    const fits = copy?.id === id && writer.readsStandIn(copy) && guards.every((guard) => holds(guard, copy));
-    return fits ? withWrites(copy, writes) : undefined;
+    const [copy, { guards, writes }] = [copies.get(writer.base.name)!, writer.toPart()];
+    return guards.every((guard) => holds(guard, copy)) ? withWrites(copy, writes) : undefined;
   });
   if (!edited.includes(undefined)) for (const copy of edited) copies.set(copy!.name, copy!);
 }

@@ -8,7 +8,10 @@ public enum RefusalReason {
     OVERLOADED,
     /** Its body took most of its deadline, or the deadline was too short for it to be sent at all. */
     TOO_LATE,
-    /** It needs a longer turn on a busy object than it may have. See {@link TransactionOptions#longRunning}. */
+    /**
+     * It needs a longer turn on a busy object than it may have: see {@link TransactionOptions#longRunning}. Or a call that its thread started
+     * later has written the same entry first.
+     */
     TOO_SLOW,
     /** This process's view stood still or lagged, so it had no snapshot that was recent enough. */
     STALE_VIEW,

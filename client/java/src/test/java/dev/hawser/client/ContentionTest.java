@@ -435,7 +435,7 @@ class ContentionTest extends ClientStory {
     }
 
     @Test
-    void aCallThatEndsUnknownLetsTheNextInLineGo() {
+    void aCallThatEndsUnknownLetsTheNextInLineGoOnceItIsResolved() {
         client.runAsync(
                 TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(1)), tx -> write(tx, "yard", "slot", "x"));
         submitted();
@@ -444,6 +444,9 @@ class ContentionTest extends ClientStory {
 
         loop.passMillis(1_000);
 
+        assertNothingSubmitted();
+        int request = gateway.take(ToGateway.Resolve.class).request();
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
         submitted();
     }
 

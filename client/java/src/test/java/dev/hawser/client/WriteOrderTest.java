@@ -3,6 +3,7 @@ package dev.hawser.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.raw.InsideBody;
@@ -10,12 +11,15 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of a connection's overlapping writes are sent when. Each call's label is what it writes. */
 class WriteOrderTest extends ClientStory {
@@ -92,13 +96,107 @@ class WriteOrderTest extends ClientStory {
     }
 
     @Test
-    void aSlowRerunGivesItUp() {
+    void soDoesASlowRerun() {
         Runnable rerun = startAndLose(() -> loop.passMillis(400)).rerun();
         start("slot", "second");
 
         rerun.run();
 
-        assertThat(sent()).startsWith("second");
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aSlowBodyIsRefusedOnlyIfALaterCallHasWrittenItsEntry() {
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        var overtaken = call("slot", "first");
+        start("other", "x");
+        executor = loop;
+        start("slot", "second");
+        loop.passMillis(400);
+        assertSentInTurn("second");
+
+        List.copyOf(bodies).forEach(Runnable::run);
+
+        assertThat(sent()).containsExactly("x");
+        assertThat(done(overtaken))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class, no -> assertThat(no.reason()).isEqualTo(RefusalReason.TOO_SLOW));
+    }
+
+    @Test
+    void aCallThatHasEndedAsUnknownIsResolvedBeforeALaterOneGoes() {
+        var options = TransactionOptions.labelled("first").withDeadline(Duration.ofMillis(500));
+        var first = client.runAsync(options, tx -> write(tx, "yard", "slot", "first"));
+        submitted();
+        passAnsweringProbes(700);
+        assertThat(done(first)).isInstanceOf(Outcome.Unknown.class);
+
+        start("slot", "second");
+        start("other", "x");
+
+        assertSentInTurn("x");
+        int request = gateway.take(ToGateway.Resolve.class).request();
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
+        assertSentInTurn("second");
+    }
+
+    @Test
+    void aMemberOfABacklogWhoseLastCallIsCancelledIsNotSentAgain() {
+        List.of("a", "b", "c").forEach(text -> start("slot", text));
+        var last = call("slot", "d");
+        assertSentInTurn("a");
+        assertThat(sent()).containsExactly("b", "c");
+
+        last.cancel(false);
+        commit(inFlight.remove(1), ++time);
+        Attempt lost = inFlight.remove(0);
+        gateway.send(new ToProcess.Denied(lost.id(), 1, 7, Denial.of(Denial.Reason.MOVED)));
+        int request = gateway.take(ToGateway.AskTurn.class).turn();
+        gateway.send(new ToProcess.TurnGranted(lost.id(), request, 7, 1_000_000));
+
+        assertThat(sent()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md")
+    void aBacklogWhoseLastCallIsCancelledEndsAsTheOneBefore() {
+        List.of("a", "b", "c").forEach(text -> start("slot", text));
+        var last = call("slot", "d");
+        assertSentInTurn("a");
+        last.cancel(false);
+
+        // The first of the attempts that are under way together is held up, as in a failover.
+        String lastCommitted = "";
+        for (List<String> together = sent(); !together.isEmpty(); together = sent()) {
+            Collections.reverse(inFlight);
+            commitAll();
+            lastCommitted = together.get(0);
+        }
+
+        assertThat(lastCommitted).isEqualTo("c");
+    }
+
+    @Test
+    void callsThatRunOutOfTimeBehindABacklogThatHasSlowedDownAreRefusedAsAnOverload() {
+        var options = TransactionOptions.labelled("rewrite").withDeadline(Duration.ofSeconds(2));
+        List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            calls.add(client.runAsync(options, tx -> write(tx, "yard", "slot", read(tx, "yard", "slot") + "!")));
+        }
+
+        for (int step = 0; step < 100; step++) {
+            var unused = sent();
+            commitAll();
+            passAnsweringProbes(step < 80 ? 0 : 200);
+        }
+
+        assertThat(calls)
+                .<Outcome<?>>map(this::done)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .isNotEmpty()
+                .allMatch(
+                        outcome -> outcome instanceof Outcome.Refused<?> no && no.reason() == RefusalReason.OVERLOADED);
     }
 
     @Test
@@ -230,7 +328,11 @@ class WriteOrderTest extends ClientStory {
     }
 
     private void start(String key, String text) {
-        var unused = client.runAsync(TransactionOptions.labelled(text), tx -> write(tx, "yard", key, text));
+        var unused = call(key, text);
+    }
+
+    private CompletableFuture<? extends Outcome<?>> call(String key, String text) {
+        return client.runAsync(TransactionOptions.labelled(text), tx -> write(tx, "yard", key, text));
     }
 
     private List<String> sent() {

@@ -2,6 +2,7 @@ package dev.hawser.opentelemetry;
 
 import dev.hawser.Outcome;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.TransactionStage;
 import io.opentelemetry.api.trace.Span;
@@ -22,6 +23,10 @@ final class TransactionSpans {
     private final Span span;
     private final Context context;
 
+    // Those of the body's last run.
+    private volatile @Nullable TransactionId id;
+    private volatile @Nullable Throwable thrownByBody;
+
     TransactionSpans(Tracer tracer, String label) {
         this.tracer = tracer;
         span = tracer.spanBuilder(label.isEmpty() ? "hawser transaction" : "hawser transaction " + label)
@@ -38,8 +43,13 @@ final class TransactionSpans {
                     .setParent(context)
                     .setAttribute("hawser.attempt", tx.attempt())
                     .startSpan();
+            id = tx.id();
+            thrownByBody = null;
             try (Scope unused = context.with(run).makeCurrent()) {
                 return body.apply(tx);
+            } catch (Throwable thrown) {
+                thrownByBody = thrown;
+                throw thrown;
             } finally {
                 harmlessly(run::end);
             }
@@ -50,15 +60,13 @@ final class TransactionSpans {
         return span.isRecording() ? options.onStage(this::onStageEnded) : options;
     }
 
-    /** Takes either an outcome or what the body threw. */
+    /** Takes either an outcome or what the call threw. */
     void end(@Nullable Outcome<?> outcome, @Nullable Throwable thrown) {
         harmlessly(() -> {
             if (outcome != null) {
                 describe(outcome);
             } else if (thrown != null) {
-                Throwable cause = thrown.getCause();
-                span.recordException(thrown instanceof CompletionException && cause != null ? cause : thrown);
-                fail("threw", null);
+                describe(thrown);
             }
             span.end();
         });
@@ -96,6 +104,24 @@ final class TransactionSpans {
             fail("refused", refused.reason());
         } else {
             fail("unknown", null);
+        }
+    }
+
+    /** The library's own messages may name keys, and whoever reads spans need have no right to those. */
+    @SuppressWarnings("ReferenceEquality") // Only the very exception is known to be the body's.
+    private void describe(Throwable thrown) {
+        Throwable wrapped = thrown instanceof CompletionException ? thrown.getCause() : null;
+        Throwable failure = wrapped != null ? wrapped : thrown;
+        TransactionId lastId = id;
+        if (lastId != null) {
+            span.setAttribute("hawser.id", lastId.toString());
+        }
+        span.setAttribute("error.type", failure.getClass().getName());
+        if (failure == thrownByBody || thrown == thrownByBody) {
+            span.recordException(failure);
+            fail("threw", null);
+        } else {
+            fail("failed", null);
         }
     }
 

@@ -5,7 +5,9 @@ import static io.opentelemetry.api.common.AttributeKey.stringKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Added;
 import dev.hawser.Hawser;
+import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.TransactionAbortedException;
 import dev.hawser.TransactionOptions;
@@ -27,6 +29,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,9 @@ class HawserTracingTest {
             if (tx.attempt() == 1) {
                 CompletableFuture.supplyAsync(() -> rival.runAsync(other -> slots.put(other, "rival", 1)))
                         .join()
+                        .join();
+                // A quick loser would run again without a turn.
+                CompletableFuture.runAsync(() -> {}, CompletableFuture.delayedExecutor(60, TimeUnit.MILLISECONDS))
                         .join();
             }
         });
@@ -129,6 +136,27 @@ class HawserTracingTest {
                 .isSameAs(failure);
 
         assertThat(named("hawser transaction").getEvents()).hasSize(1);
+    }
+
+    record OldDriver(String name) {}
+
+    record NewDriver(String name, @Added @Nullable String licence) {}
+
+    @Test
+    void whatTheLibraryThrowsAfterTheBodyHasReturnedNamesNoKey() throws Exception {
+        Share gate = hawser.open(share);
+        hawser.run(tx -> gate.map("drivers", NewDriver.class).put(tx, "passport", new NewDriver("Ann", "C1")));
+
+        assertThatThrownBy(() -> hawser.run(
+                        TransactionOptions.labelled("remove"),
+                        tx -> gate.map("drivers", OldDriver.class).delete(tx, "passport")))
+                .hasMessageContaining("passport");
+
+        SpanData transaction = named("hawser transaction remove");
+        assertThat(transaction.toString()).doesNotContain("passport");
+        assertThat(transaction.getEvents()).isEmpty();
+        assertThat(transaction.getAttributes().get(stringKey("hawser.outcome"))).isEqualTo("failed");
+        assertThat(transaction.getAttributes().get(stringKey("hawser.id"))).isNotEmpty();
     }
 
     @Test

@@ -127,6 +127,13 @@ final class Diagnosis {
                         .formatted(neededMicros / 1_000, limitMicros / 1_000, cure));
     }
 
+    Ending overtaken() {
+        return refused(
+                RefusalReason.TOO_SLOW,
+                "A later call of its thread had written the same entry by the time that this one came to it. "
+                        + "Await a slow call before you start the next.");
+    }
+
     Ending unreachable() {
         Problem trouble = calls.connection.trouble();
         if (calls.connection.state() == ConnectionState.CLOSED) {
@@ -242,6 +249,8 @@ final class Diagnosis {
             return refused(
                     RefusalReason.UNAVAILABLE,
                     "It was still fetching from a share that is not open. Its group may be down, or a commit in doubt. Or the body reads too much, or other keys in each run.");
+        } else if (call.timing.wasBehindBacklog(stage) && !calls.hasOutage()) {
+            return refusedByLine(calls.tuning.staleViewMicros());
         } else if (stage == Stage.IN_ORDER && obstacle == null) {
             return refused(
                     RefusalReason.UNAVAILABLE,

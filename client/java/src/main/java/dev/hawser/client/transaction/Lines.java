@@ -316,7 +316,9 @@ final class Lines {
                 byKey.remove(key);
             }
             if (!equals(waiter)) {
-                line.onServed();
+                if (!call.hasFailed()) {
+                    line.onServed();
+                }
                 holders.put(key, waiter);
                 if (--waiter.linesAwaited == 0) {
                     waiter.call.onAtFrontOfLine();

@@ -14,7 +14,7 @@ enum Stage {
     RUNNING,
     /** The answer to its attempt. */
     SENT,
-    /** Earlier calls that write the same entries, or may: see {@link WriteOrder}. */
+    /** Earlier calls that write the same entries, or may: see {@link OrderWaits}. */
     IN_ORDER,
     /** Other calls of this process that use the same keys. */
     IN_LINE,
@@ -35,6 +35,11 @@ enum Stage {
 
     boolean isInFlight() {
         return this == SENT || this == COMMITTED;
+    }
+
+    /** Tells whether a call in this stage waits behind others of its own process. */
+    boolean isInLine() {
+        return this == IN_ORDER || this == IN_LINE;
     }
 
     Load load() {

@@ -3,6 +3,7 @@ package dev.hawser.client.transaction;
 import dev.hawser.RefusalReason;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.raw.ReturnedFields;
+import dev.hawser.client.safety.WriteMarks;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -115,7 +116,7 @@ final class Submission {
                 shares.add(touch.share);
                 noteKeys(touch, part);
                 if (isOrdered) {
-                    marks.add(touch, part);
+                    marks.add(touch.share.name(), part, touch.writer::hasRead);
                 }
             }
         }

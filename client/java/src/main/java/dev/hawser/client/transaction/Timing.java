@@ -26,6 +26,11 @@ final class Timing {
     private long threadWaitMicros;
     private boolean hasWaitedForSession;
 
+    /** How long it has waited behind its own process's calls in stages that have ended, and how many calls had committed when that began. */
+    private long inLineMicros;
+
+    private long commitsBeforeLine = -1;
+
     Timing(Calls calls, long allowedMicros) {
         this.calls = calls;
         this.allowedMicros = allowedMicros;
@@ -38,6 +43,8 @@ final class Timing {
         long nowMicros = calls.clock.nowMicros();
         long tookMicros = inStageMicros(nowMicros);
         stageSinceMicros = nowMicros;
+        inLineMicros += ended.isInLine() ? tookMicros : 0;
+        commitsBeforeLine = next.isInLine() && commitsBeforeLine < 0 ? calls.commits : commitsBeforeLine;
         hasWaitedForSession |= next == Stage.QUEUED && !calls.hasSession();
         try {
             if (listener != null && ended != Stage.DONE) {
@@ -84,6 +91,12 @@ final class Timing {
 
     boolean hasMostOfItsTime() {
         return deadlineMicros - calls.loop.nowMicros() > allowedMicros / 2;
+    }
+
+    /** Tells whether most of its time has gone to waiting behind its own process's calls, while more than a few of those committed. */
+    boolean wasBehindBacklog(Stage stage) {
+        long waitedMicros = inLineMicros + (stage.isInLine() ? inStageMicros(calls.loop.nowMicros()) : 0);
+        return waitedMicros > allowedMicros / 2 && calls.commits - commitsBeforeLine > calls.tuning.leastInFlight();
     }
 
     boolean hasWaitedForSession() {

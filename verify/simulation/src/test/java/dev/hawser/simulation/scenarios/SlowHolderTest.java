@@ -266,10 +266,12 @@ class SlowHolderTest {
         });
         story.passMillis(600);
 
-        story.cluster.await(
-                start(TransactionOptions.DEFAULT, tx -> rewrite(planner, tx, false)),
-                Micros.ofMillis(500),
-                "the quick call commits");
+        // A thread's own later write of the entry must wait, unless the slow call has said that it is long.
+        var quickCall = CompletableFuture.supplyAsync(
+                        () -> start(TransactionOptions.DEFAULT, tx -> rewrite(planner, tx, false)),
+                        saysThatItIsLong ? Runnable::run : task -> new Thread(task).start())
+                .join();
+        story.cluster.await(quickCall, Micros.ofMillis(500), "the quick call commits");
 
         assertThat(slowCall).isNotDone();
     }

@@ -1,0 +1,317 @@
+package dev.hawser.client.transaction;
+
+import dev.hawser.client.ClientTuning;
+import dev.hawser.client.connection.Alarm;
+import dev.hawser.client.connection.Requests;
+import dev.hawser.client.safety.WriteMarks;
+import dev.hawser.client.safety.WriteMarks.Name;
+import dev.hawser.client.safety.WriteOrder;
+import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.WaitForecast;
+import dev.hawser.kernel.wire.ToGateway;
+import dev.hawser.kernel.wire.ToProcess;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has calls wait as their thread's {@link WriteOrder} demands, and wakes them.
+ *
+ * <p>What a call writes is known only once its body has run to its end. Bodies run side by side, and a fetch, a doubt or an exception can cut
+ * a run short. So a call also waits for the first whole runs of earlier calls, unless those are slow. That wait only spares them a refusal, and
+ * no result rests on its length.
+ *
+ * <p>A call waits only for earlier ones, and holds nothing else meanwhile, so there is no deadlock. Only {@link #begin} may be called off the loop.
+ */
+final class OrderWaits {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A fetch is waited for this much longer than a body, so that a failover refuses no call. */
+    private static final int FETCH_PATIENCE = 12;
+
+    private final ClientTuning tuning;
+    private final Loop loop;
+    private final Admission admission;
+    private final Requests requests;
+    private final Runnable onWaitsEnded;
+
+    /** The calls whose waits may be over. They go on only between the steps of others, or endings would nest without limit. */
+    private final ArrayDeque<Member> due = new ArrayDeque<>();
+
+    /** The calls that have ended as unknown, and whose ids have not been sent to be resolved. */
+    private final Set<Member> unresolved = new LinkedHashSet<>();
+
+    private final Alarm resolver;
+
+    /** Only calls keep an order alive. A strong reference from an application's thread would keep all its classes in memory for good. */
+    @SuppressWarnings("ThreadLocalUsage") // Each connection has orders of its own.
+    private final ThreadLocal<@Nullable WeakReference<Sequence>> ofThread = new ThreadLocal<>();
+
+    /** The calls of one thread. */
+    private static final class Sequence {
+        final WriteOrder<Member> order = new WriteOrder<>(Member::wake);
+
+        /** Few lines last until a sweep, which makes these. */
+        final Map<Name, WaitForecast> forecasts = new HashMap<>();
+
+        /** Only its thread uses it. */
+        @Nullable
+        Member last;
+    }
+
+    OrderWaits(ClientTuning tuning, Loop loop, Admission admission, Requests requests, Runnable onWaitsEnded) {
+        this.tuning = tuning;
+        this.loop = loop;
+        this.admission = admission;
+        this.requests = requests;
+        this.onWaitsEnded = onWaitsEnded;
+        resolver = new Alarm(loop, () -> List.copyOf(unresolved).forEach(Member::resolve));
+    }
+
+    /** Gives a call its place, on the thread that starts it. A blocking call needs one only if an earlier call may be under way. */
+    @Nullable
+    Member begin(Call call, boolean blocks) {
+        WeakReference<Sequence> known = ofThread.get();
+        if (known == null && blocks) {
+            return null;
+        }
+        Sequence sequence = known == null ? null : known.get();
+        if (sequence == null) {
+            sequence = new Sequence();
+            ofThread.set(new WeakReference<>(sequence));
+        }
+        sequence.last = new Member(call, sequence);
+        return sequence.last;
+    }
+
+    /** Returns a call whose wait is over, or null. */
+    @Nullable
+    Call nextDue() {
+        for (Member member = due.poll(); member != null; member = due.poll()) {
+            if (member.call != null && member.call.awaitsEarlierCalls()) {
+                if (member.awaitedRun() == null && !member.awaitsLine()) {
+                    return member.call;
+                }
+                member.await();
+            }
+        }
+        return null;
+    }
+
+    void close() {
+        resolver.cancel();
+    }
+
+    /** One call's standing. */
+    final class Member {
+        final WriteOrder<Member>.Place place;
+
+        private final Sequence sequence;
+
+        /** It is null once the call has ended. */
+        private @Nullable Call call;
+
+        private boolean hasRun;
+
+        /** When later calls stop waiting for its first run. */
+        private long slowAtMicros = NEVER;
+
+        /** Leads through the earlier calls of its thread that may not have run. */
+        private @Nullable Member before;
+
+        private @Nullable Member awaited;
+        private @Nullable List<Member> waiters;
+        private @Nullable TxId unknownId;
+
+        private Member(Call call, Sequence sequence) {
+            this.call = call;
+            this.sequence = sequence;
+            before = sequence.last;
+            place = sequence.order.begin(this);
+        }
+
+        /** Takes the end of a run. A call that waits for a change or a token, or is long, has asked to go later. */
+        void onRun(Run run) {
+            if (run instanceof Run.Ready ready && ready.draft().lostOn() == null && ready.thrown() == null) {
+                place.onWholeRun(ready.submission().marks);
+                onWritesKnown();
+            } else if ((run instanceof Run.Stopped stopped && stopped.draft().stop() != Draft.Stop.IN_DOUBT)
+                    || run instanceof Run.Outlined
+                    || (run instanceof Run.Deferred
+                            && !Objects.requireNonNull(call).hasReachedToken())) {
+                giveWay();
+            } else if (run instanceof Run.Deferred) {
+                // Its first run is put off until there is room.
+                slowAtMicros = NEVER;
+            } else {
+                Draft.Entry stoppedAt = entryThatStopped(run);
+                if (stoppedAt != null) {
+                    place.onRunStoppedAt(new Name(stoppedAt.share(), stoppedAt.key()));
+                }
+            }
+        }
+
+        void giveWay() {
+            place.giveWay();
+            onWritesKnown();
+        }
+
+        /** Hears that none of its attempts can commit any more. */
+        void end(boolean hasCommitted) {
+            WriteMarks marks = place.marks();
+            place.end();
+            call = null;
+            awaited = null;
+            onWritesKnown();
+            onLeft(marks, hasCommitted);
+        }
+
+        private void onLeft(WriteMarks marks, boolean hasCommitted) {
+            if (sequence.forecasts.isEmpty()) {
+                return;
+            }
+            for (Name name : marks.names()) {
+                WaitForecast forecast = sequence.forecasts.get(name);
+                if (!sequence.order.hasWriterOf(name)) {
+                    sequence.forecasts.remove(name);
+                } else if (forecast != null && hasCommitted) {
+                    forecast.onServed();
+                }
+            }
+        }
+
+        /**
+         * The call may still commit, so it keeps its place until its id has been resolved. That is done once a later call waits for it, or else
+         * after a while, since it takes an answer from every group and one of those may be lost by the time that it is needed.
+         */
+        void endAsUnknown(TxId id, Submission attempt) {
+            WriteMarks marks = place.marks();
+            place.endAsUnknown(attempt.readAndWritten.stream()
+                    .map(entry -> new Name(entry.share.name(), entry.key))
+                    .collect(Collectors.toSet()));
+            onLeft(marks, false);
+            if (place.marks().isEmpty()) {
+                end(false);
+                return;
+            }
+            call = null;
+            unknownId = id;
+            unresolved.add(this);
+            resolver.ringBy(loop.nowMicros() + tuning.slowSpellMicros());
+            wakeWaiters();
+        }
+
+        boolean awaitsLine() {
+            return place.blocker() != null;
+        }
+
+        /** Returns the last earlier call of its thread whose writes are unknown, if this one writes anything. */
+        @Nullable
+        Call awaitedRun() {
+            Member unrun = unrunBefore();
+            return unrun == null || place.marks().isEmpty() ? null : unrun.call;
+        }
+
+        /** Has the call told when the one that it waits for has run, or has changed its marks. */
+        void await() {
+            Member earlier = Objects.requireNonNull(awaitedRun() != null ? unrunBefore() : place.blocker());
+            awaited = earlier;
+            earlier.waiters = earlier.waiters == null ? new ArrayList<>(2) : earlier.waiters;
+            earlier.waiters.add(this);
+            if (earlier.unknownId != null) {
+                List.copyOf(unresolved).forEach(Member::resolve);
+            }
+        }
+
+        /**
+         * Lets the call pass the slow bodies that it waits for. A body's time counts from the first sweep that finds it under way, so that
+         * neither its wait for room nor a pause of the whole process makes it slow.
+         */
+        void passSlowBodies(long nowMicros) {
+            for (Member unrun = unrunBefore();
+                    unrun != null
+                            && unrun.slowAtMicros == NEVER
+                            && !Objects.requireNonNull(unrun.call).awaitsRoom();
+                    unrun = unrun.unrunBefore()) {
+                long patienceMicros = (unrun.call.isFetching() ? FETCH_PATIENCE : 1) * tuning.slowRunMicros();
+                unrun.slowAtMicros = nowMicros + patienceMicros - tuning.sweepMicros();
+            }
+            for (Member unrun = unrunBefore();
+                    unrun != null && unrun.slowAtMicros <= nowMicros;
+                    unrun = unrunBefore()) {
+                unrun.onWritesKnown();
+            }
+        }
+
+        /** Returns after how long to try again, if the line in which it waits refuses the call, or else 0. */
+        long retryAfterMicrosIfRefused(Timing timing, long nowMicros) {
+            Name name = place.marks().isBlind() ? null : place.blockedAt();
+            if (name == null) {
+                return 0;
+            }
+            WaitForecast forecast = sequence.forecasts.computeIfAbsent(
+                    name, unused -> new WaitForecast(tuning.slowSpellMicros(), nowMicros));
+            return admission.retryAfterMicrosIfRefusedBy(forecast, timing, nowMicros);
+        }
+
+        private void resolve() {
+            TxId id = Objects.requireNonNull(unknownId);
+            unresolved.remove(this);
+            var unused = requests.send(
+                    number -> new ToGateway.Resolve(number, id),
+                    ToProcess.Resolved.class,
+                    answer -> {
+                        end(false);
+                        onWaitsEnded.run();
+                    },
+                    problem -> unresolved.add(this));
+        }
+
+        private @Nullable Member unrunBefore() {
+            while (before != null && before.hasRun) {
+                before = before.before;
+            }
+            return before;
+        }
+
+        private void onWritesKnown() {
+            hasRun = true;
+            // This shortens the chain, which would else keep every call of the thread.
+            var unused = unrunBefore();
+            wakeWaiters();
+        }
+
+        private void wakeWaiters() {
+            if (waiters != null) {
+                waiters.stream().filter(waiter -> waiter.awaited == this).forEach(Member::wake);
+                waiters = null;
+            }
+        }
+
+        private void wake() {
+            if (awaited != null) {
+                awaited = null;
+                due.add(this);
+            }
+        }
+    }
+
+    private static Draft.@Nullable Entry entryThatStopped(Run run) {
+        if (run instanceof Run.AwaitsFetch fetch) {
+            return fetch.entry();
+        }
+        ShareKey key = run instanceof Run.Ready ready
+                ? ready.draft().lostOn()
+                : run instanceof Run.Stopped stopped ? stopped.draft().doubtful() : null;
+        return key == null ? null : new Draft.Entry(key.share.name(), key.key);
+    }
+}
