@@ -4,7 +4,7 @@ Reports: K20. Harm: broken promise. State: open.
 
 **Found by** a run of `peak`, in which an object with 400 writers fell behind for over a minute, and 29 calls ran out of time.
 
-**For users.** When one round of a hot object's writers takes longer than their deadline, calls run out of time, and those of slow or distant writers do so first.
+**For users.** When one round of a hot object's writers takes longer than their deadline, calls run out of time, and those of slow or distant writers do so first, while a process that connects anew for each call is served by lot.
 
 **How it shows.** Twelve writers with a round trip of 600 ms share an object with four near ones. Their calls abort after 10 s, while the near ones commit again and again. A process that tries again keeps its place, so each is served once in a round.
 
