@@ -11,3 +11,4 @@
 | `CsvTest`: three dumps with commas | They have fewer options | They also give `--quotes` or `--escapes`, and must give the same entries |
 | `CsvTest.aHeaderThatOnlyItsPlaceSuggestsIsNamed` | The plan warns of an assumed header | Such a table is refused |
 | `CsvTest.aHeaderWithNumbersNeedsNoOption` and `anEarlyEmptyRowAmongTextNeedsNoOption` | They were expected to fail, as they demanded a guess | `ImportExportTest.theFieldsOfAMapProveAHeaderThatNothingElseDoes` demands that both tables are refused without proof, and need no option with it |
+| `ImporterTest.afterACrashAtAnyStep…` | The new share is closed after a crash at any transaction | An import has one more transaction, after its shares have opened. The share must be closed at all earlier ones, and open and whole at that one |

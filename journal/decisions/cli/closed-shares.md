@@ -43,9 +43,26 @@ What went: lists and queues in pieces, and the setting aside of swaps under a un
 
 ## Feeds and indexes
 
-A lookup that skipped a closed share could answer "none" just after the share had opened and a container had moved in. A feed that skipped it would have a gap. So both wait, as they do for a commit in doubt. The cost is real: a forgotten closed share stops every consumer whose pattern matches. `status` names it, and the restore says so. Operators' sessions, and so backups, do not wait.
+A lookup that skipped a closed share could answer "none" just after the share had opened and a container had moved in. A feed that skipped it would have a gap. So both wait, as they do for a commit in doubt. Operators' sessions, and so backups, do not wait.
 
-Once the share is open, its commits are history like any others. A mirror replays them one by one, and `snapshotAt` can show a moment among them.
+Once the share is open, its commits are history like any others, and a mirror replays them one by one. `snapshotAt` shows the share as empty while its note says that it was closed.
+
+## Abandoned imports
+
+In 0.6.0 a forgotten closed share [stopped every consumer](../../bugs/an-abandoned-import-stops-feeds-and-lookups.md) whose pattern matched, and a discarded one's commits [reached consumers](../../bugs/a-consumer-gets-the-parts-of-an-import.md).
+
+| Option | Verdict |
+|---|---|
+| Readers skip a closed share | A consumer would lack its contents if the import were then finished. So skipping must be final, which is a discard |
+| Feeds know a fill by its label or its note | Any writer could hide its commits from an audit |
+| The command sends heartbeats | It takes a new message, and commands of 0.6.0 would lapse while they run |
+| **The gateway vouches for the session, and the directory discards** | Chosen |
+
+While a session that has opened an import's share lasts, its gateway has the directory give one of those shares a new revision every 30 s. The directory's leader discards them all after five minutes without one, by an order that fails if a revision has come between. So nothing new is stored for it, and no clocks are compared. A restore's shares never lapse, as an operator may have corrected them.
+
+The directory keeps the ids of discarded shares, and gateways leave their changes out of applications' pages. Opening fails if one of the shares has been discarded, or an import could report success for shares that are gone.
+
+A lapse can follow the commit to the shares in use. So that commit leaves a mark which is removed once the new shares have opened, and a later run that finds only the marks fills them again. If the file has references, those lead to the discarded shares, and the command demands `--again`.
 
 ## Running again
 
@@ -53,7 +70,7 @@ The note's key is a digest of the file's objects, so another name or other line 
 
 `--again` first only ignored finished notes. A crash then left shares that were finished in the first run and in the second, which nobody could tell apart. So notes count their runs.
 
-I did not let a failed import delete its own shares. A second run of the same file may have opened them meanwhile. `hawser discard` leaves that to the operator.
+I did not let a failed import delete its own shares. A second run of the same file may have opened them meanwhile.
 
 ## What it costs
 

@@ -31,3 +31,13 @@ What went: changing more than one commit's worth of a collection that has entrie
 ## What it costs
 
 The transaction reads one range for each collection, where it read each key that it wrote. So a commit holds about 250,000 entries, and held 120,000.
+
+A server and the command shared three cores of a busy machine. Each file changed every entry of one map, and each case ran twice.
+
+| Import with `--overwrite` | 0.6.0 | Now |
+|---|---|---|
+| 200 entries | 1.0 and 1.0 s | 0.9 and 0.9 s |
+| The same beside four writers of that map | 1.4 and 1.2 s | 1.3 and 1.1 s |
+| 100,000 entries | 2.3 and 2.3 s | 2.6 and 2.4 s |
+| The same beside four writers | 3.1 and 3.3 s | 3.5 and 4.2 s |
+| Those writers' slowest commit | 0.25 and 0.17 s | 0.72 and 0.91 s |

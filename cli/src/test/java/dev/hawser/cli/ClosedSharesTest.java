@@ -4,6 +4,7 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Range;
@@ -12,6 +13,7 @@ import dev.hawser.SharedMap;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.transfer.Filling;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.testkit.TestCluster;
 import java.net.URI;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What applications and copies make of a share that an import has left half filled, or that a restore has brought back. */
 class ClosedSharesTest {
@@ -107,7 +110,51 @@ class ClosedSharesTest {
 
         assertThat(boxesIn(waiting.get().get(0)).size(hawser.snapshot())).isEqualTo(BOXES);
         assertThat(hawser.find("numbers", 0)).hasSize(1);
-        assertThat(hawser.history(HistoryQuery.of("yard/new"))).isNotEmpty();
+        List<FeedCommit> commits = hawser.history(HistoryQuery.of("yard/new")).toList();
+        assertThat(commits).hasSizeGreaterThan(1);
+        assertThat(commits)
+                .map(commit -> boxesIn(hawser.open("yard/new")).size(hawser.snapshotAt(commit.time(), "yard/*")))
+                .isSubsetOf(0, BOXES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-consumer-gets-the-parts-of-an-import.md",
+            withExceptions = AssertionError.class)
+    void aConsumerGetsAFinishedImportAsOneCommit() throws Exception {
+        SharedMap<Integer, Box> used = importAPart();
+        hawser.run(tx -> used.delete(tx, 0));
+        run("import", lines).succeeded();
+
+        assertThat(hawser.history(HistoryQuery.of("yard/new").collection("boxes")))
+                .hasSize(1);
+    }
+
+    @Test
+    void noConsumerGetsTheCommitsOfADiscardedImport() throws Exception {
+        SharedMap<Integer, Box> used = importAPart();
+        hawser.run(tx -> used.delete(tx, 0));
+
+        run("discard", "yard/*").succeeded();
+
+        run("consumers", "--create", "billing", "yard/*").succeeded();
+        assertThat(run("changes", "--consumer", "billing", "--until-now", "yard/*")
+                        .succeeded())
+                .hasLineCount(2)
+                .doesNotContain("yard/new");
+    }
+
+    @Test
+    void noShareOpensIfAnotherOfItsImportHasBeenDiscarded() {
+        var filler = (HawserClient) cluster.connect();
+        filler.fillAs(-1);
+        filler.create(List.of("yard/A", "yard/B"));
+        List<ClosedShare> both = filler.closedShares();
+        run("discard", "yard/A").succeeded();
+
+        assertThatThrownBy(() -> filler.reopen(both)).hasMessageContaining("discarded");
+
+        assertThat(closedIn(hawser)).containsExactly("yard/B");
     }
 
     @Test

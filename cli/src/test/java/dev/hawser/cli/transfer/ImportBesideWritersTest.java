@@ -190,7 +190,7 @@ class ImportBesideWritersTest {
     }
 
     private static void commit(Consumer<Transaction> body) {
-        HAWSER.runAsync(body::accept).join();
+        HAWSER.runAsync(body).join();
     }
 
     private void store(Transaction tx, String place) {

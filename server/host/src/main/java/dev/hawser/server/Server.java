@@ -24,6 +24,7 @@ import dev.hawser.server.directory.copy.DirectoryCopy;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
 import dev.hawser.server.directory.copy.Heartbeats;
+import dev.hawser.server.directory.group.AbandonedImports;
 import dev.hawser.server.directory.group.Deletions;
 import dev.hawser.server.directory.group.DirectoryClient;
 import dev.hawser.server.gateway.Gateway;
@@ -122,6 +123,7 @@ public final class Server {
     private final Witnesses witnesses;
     private final HeldRevocations revocations;
     private final Deletions deletions;
+    private final AbandonedImports abandonedImports;
     private final StallMeter stalls;
     private final RoundTrips roundTrips;
     private final Placer placer;
@@ -193,6 +195,7 @@ public final class Server {
         keepingUp = new KeepingUp(control, courier);
         survey = new Survey(control, courier, chores, this::report, world::usage);
         deletions = new Deletions(loop, courier, paths, copy, control.client());
+        abandonedImports = new AbandonedImports(loop, copy, control.client());
         revocations = new HeldRevocations(control, courier, world.disk(), diskChores);
         var admin = new Admin(control, chores, survey, revocations::hold);
         catalog = new ServerCatalog(control, courier, clock, admin, deletions, heartbeats, revocations);
@@ -458,6 +461,7 @@ public final class Server {
             merger.tick(replicas.leadsDirectory());
             gatherer.tick(replicas.leadsDirectory());
             strays.tick(replicas.leadsDirectory());
+            abandonedImports.tick(replicas.leadsDirectory());
             Objects.requireNonNull(splitter).tick();
             Objects.requireNonNull(shareSizes).tick(loop.nowMicros());
             keepingUp.tick(replicas.statuses());

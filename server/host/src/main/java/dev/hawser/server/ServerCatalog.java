@@ -338,6 +338,13 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public void keepFilling(long filler) {
+        control.loop()
+                .execute(() -> control.client()
+                        .submit(new Command.KeepFilling(filler), Answer.of(directory -> {}, problem -> {})));
+    }
+
+    @Override
     public void findLatest(String name, Loop loop, Answer<ShareEntry> answer) {
         control.loop().execute(() -> finder.findLatest(name, deletions.orVouchedFor(name, answer.on(loop))));
     }

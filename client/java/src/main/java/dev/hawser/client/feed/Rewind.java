@@ -4,7 +4,9 @@ import dev.hawser.HawserException;
 import dev.hawser.NoSuchShareException;
 import dev.hawser.Snapshot;
 import dev.hawser.client.copy.ContentsEditor;
+import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
+import dev.hawser.client.raw.Notes;
 import dev.hawser.client.raw.ShareCopy;
 import dev.hawser.client.view.PastSnapshot;
 import dev.hawser.kernel.bytes.Slice;
@@ -15,8 +17,13 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
+import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
+import dev.hawser.kernel.values.Values;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -139,6 +146,19 @@ public final class Rewind implements ShareScan.Sink {
                 : new Change.Put(key, before);
     }
 
+    /** Applications had nothing of a share while an import or a restore had it closed. A forged note hides only its own share. */
+    private static boolean isClosed(Pages share) {
+        for (PageCursor notes = share.scan(CollectionKey.of(Notes.OF_IMPORTS, CollectionKind.STRING_MAP)
+                        .range());
+                notes.next(); ) {
+            Slice filler = Fields.find(notes.value(), Notes.FILLER);
+            if (filler != null && !Arrays.equals(filler.reader().readRaw(filler.length()), Values.ofLong(0))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private Snapshot finish(long present) {
         if (byId.isEmpty() && deleted.isEmpty() && !pattern.contains("*")) {
             throw new NoSuchShareException(pattern);
@@ -146,7 +166,10 @@ public final class Rewind implements ShareScan.Sink {
         Map<String, ShareCopy> copies = new TreeMap<>();
         for (Rewound each : byId.values()) {
             Pages objects = each.copy.fold().with(List.copyOf(each.undoings.values()));
-            copies.put(each.share.name(), ShareCopy.of(each.share.name(), each.share.generation(), objects));
+            copies.put(
+                    each.share.name(),
+                    ShareCopy.of(
+                            each.share.name(), each.share.generation(), isClosed(objects) ? Pages.EMPTY : objects));
         }
         copies.keySet().removeAll(deleted);
         return new PastSnapshot(

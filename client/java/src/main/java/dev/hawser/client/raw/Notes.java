@@ -7,6 +7,9 @@ public final class Notes {
     public static final String OF_KEYS = CollectionKey.KEY_NOTES;
     public static final String OF_IMPORTS = "$imports";
 
+    /** The field of an import's note that is other than 0 while the share is closed. */
+    public static final String FILLER = "filler";
+
     public static final String OF_LEASES = "$leases";
 
     private Notes() {}

@@ -122,6 +122,9 @@ public interface Catalog extends Roster {
     /** Opens closed shares, all at once. The caller has checked the right to. */
     void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer);
 
+    /** Tells the directory that the import with this filler is alive. It may be lost, so it must be repeated. */
+    void keepFilling(long filler);
+
     /** Finds the share that has the name at some moment after the call, or fails with {@code NO_SUCH_SHARE}. */
     void findLatest(String name, Loop loop, Answer<ShareEntry> answer);
 

@@ -234,7 +234,41 @@ public sealed interface Command extends Message {
     record EndFilling(List<Integer> shares) implements Command {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
-            return state.with(state.directory().with(state.directory().shares().reopening(shares)));
+            Shares all = state.directory().shares();
+            Refusal.unless(
+                    shares.stream().noneMatch(all.discarded()::contains),
+                    "one of the shares has been discarded meanwhile, so none was opened");
+            return state.with(state.directory().with(all.reopening(shares)));
+        }
+    }
+
+    /** Says that an import is alive, by giving one of its closed shares a new revision. */
+    @Kind(182)
+    record KeepFilling(@Fixed long filler) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Shares shares = state.directory().shares();
+            return shares.filledBy(filler)
+                    .findFirst()
+                    .map(share -> state.with(state.directory().with(shares.with(List.of(share)))))
+                    .orElse(state);
+        }
+    }
+
+    /** Discards all closed shares of an import, unless one has changed after this revision. */
+    @Kind(183)
+    record LapseFilling(@Fixed long filler, long revision) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            state.directory().provenance().admit(false);
+            state.directory().readOnly().refuseIfOn("no share can be deleted");
+            Shares shares = state.directory().shares();
+            List<ShareEntry> closed =
+                    shares.filledBy(filler).filter(ShareEntry::mayLapse).toList();
+            return shares.changedSince(revision).anyMatch(share -> share.filler() == filler)
+                            || closed.stream().anyMatch(ShareEntry::isMoving)
+                    ? state
+                    : state.with(state.directory().with(shares.discarding(closed)));
         }
     }
 
@@ -718,7 +752,11 @@ public sealed interface Command extends Message {
                         Problem.Code.UNAVAILABLE,
                         "'" + entry.name() + "' is moving, and can be deleted once that has ended");
             }
-            return state.with(state.directory().with(shares.with(entry.beingDeleted())));
+            boolean discards = entry.isClosed()
+                    && !entry.deleting()
+                    && state.directory().releases().version() >= Shares.FIRST_VERSION_WITH_DISCARDS;
+            return state.with(state.directory()
+                    .with(discards ? shares.discarding(List.of(entry)) : shares.with(entry.beingDeleted())));
         }
     }
 

@@ -313,6 +313,9 @@ public record Directory(
             quotas.write(out);
             layout.storeSet().keepers().write(out);
         }
+        if (releases.version() >= Shares.FIRST_VERSION_WITH_DISCARDS) {
+            shares.discarded().write(out);
+        }
         return out.toSlice();
     }
 
@@ -348,6 +351,8 @@ public record Directory(
         Colocations colocations = in.hasMore() ? Colocations.read(in) : Colocations.NONE;
         Quotas quotas = in.hasMore() ? Quotas.read(in) : Quotas.NONE;
         layout = in.hasMore() ? layout.with(layout.storeSet().with(Keepers.read(in))) : layout;
+        // Those of format 11 end here.
+        IdRanges discarded = in.hasMore() ? IdRanges.read(in) : IdRanges.NONE;
         // A later version may have more, and its number must still arrive, as it stops this server.
         if (releases.version() <= Versions.CLUSTER.newest()) {
             in.expectEnd();
@@ -361,7 +366,7 @@ public record Directory(
                         history,
                         provenance,
                         layout,
-                        shares,
+                        shares.withDiscarded(discarded),
                         readOnly,
                         releases,
                         revocations,

@@ -91,6 +91,11 @@ public record ShareEntry(
         return filler != 0;
     }
 
+    /** Tells whether it is closed for an import. An operator may have corrected a restored share, so that never lapses. */
+    public boolean mayLapse() {
+        return filler < 0 && !deleting;
+    }
+
     void write(ByteWriter out) {
         out.writeVarint(id)
                 .writeString(name)

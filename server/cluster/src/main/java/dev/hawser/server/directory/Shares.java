@@ -27,12 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shares {
     public static final Shares NONE =
-            new Shares(0, IdRanges.NONE, ShareRows.NONE, Map.of(), Tree.empty(), Tree.empty(), 0);
+            new Shares(0, IdRanges.NONE, IdRanges.NONE, ShareRows.NONE, Map.of(), Tree.empty(), Tree.empty(), 0);
 
     /** The most shares that a cluster can have at once. Every server keeps all their names. */
     public static final int MAX_SHARES = 100_000;
 
     public static final int MAX_NAME_BYTES = 200;
+
+    /** From this version on, the directory remembers which shares were {@linkplain #discarded discarded}, and an import's shares can lapse. */
+    public static final int FIRST_VERSION_WITH_DISCARDS = 12;
 
     /** The headers of a share's records and arrays, and its parts of the two trees, with references of eight bytes. */
     private static final int HELD_BYTES_PER_SHARE = 350;
@@ -48,6 +51,7 @@ public final class Shares {
 
     private final long revision;
     private final IdRanges deleted;
+    private final IdRanges discarded;
 
     private final ShareRows rows;
     private final Map<Integer, Integer> countsByGroup;
@@ -64,6 +68,7 @@ public final class Shares {
     private Shares(
             long revision,
             IdRanges deleted,
+            IdRanges discarded,
             ShareRows rows,
             Map<Integer, Integer> countsByGroup,
             Tree<ShareEntry> byName,
@@ -71,6 +76,7 @@ public final class Shares {
             long heapBytes) {
         this.revision = revision;
         this.deleted = deleted;
+        this.discarded = discarded;
         this.rows = rows;
         this.countsByGroup = countsByGroup;
         this.byName = byName;
@@ -127,6 +133,16 @@ public final class Shares {
     /** Returns the ids of all shares that have ever been deleted. Their groups have logged that.  */
     public IdRanges deleted() {
         return deleted;
+    }
+
+    /** Returns the ids of the shares whose deletion began while they were closed. No application has used those, or is shown their commits. */
+    public IdRanges discarded() {
+        return discarded;
+    }
+
+    /** Returns the shares that are closed for a filler and not being deleted, by id. */
+    public Stream<ShareEntry> filledBy(long filler) {
+        return stream().filter(share -> share.filler() == filler && !share.deleting());
     }
 
     /** Returns the highest id that has been given out, or 0. */
@@ -272,6 +288,23 @@ public final class Shares {
         return opened.isEmpty() ? this : with(opened);
     }
 
+    /** Begins to delete shares that are closed, and are in the order of their ids. */
+    Shares discarding(List<ShareEntry> closed) {
+        return closed.isEmpty()
+                ? this
+                : with(closed.stream().map(ShareEntry::beingDeleted).toList())
+                        .withDiscarded(
+                                IdRanges.of(closed.stream().map(ShareEntry::id).toList()));
+    }
+
+    /** Adds to the discarded ids, within this revision. */
+    Shares withDiscarded(IdRanges ids) {
+        IdRanges all = discarded.plus(ids);
+        return all.equals(discarded)
+                ? this
+                : new Shares(revision, deleted, all, rows, countsByGroup, byName, byNaturalKey, heapBytes);
+    }
+
     /** Replaces the entry that has the same id. */
     Shares with(ShareEntry changed) {
         return changed.equals(get(changed.id())) ? this : with(List.of(changed));
@@ -364,6 +397,7 @@ public final class Shares {
         return new Shares(
                 nextRevision,
                 nextDeleted,
+                discarded,
                 rows.changed(removed, kept),
                 counts,
                 names.freeze(),

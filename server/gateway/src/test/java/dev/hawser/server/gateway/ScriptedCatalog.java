@@ -253,6 +253,9 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public void keepFilling(long filler) {}
+
+    @Override
     public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
         answer.fail(new Problem(Problem.Code.INVALID, "this catalog has no closed shares"));
     }

@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.Share;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.directory.group.AbandonedImports;
 import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +54,45 @@ class ClosedSharesTest {
         application.fillAs(FILLER);
         Share again = story.await(application.openAsync(List.of(NAME))).get(0);
         assertThat(again.counter("rows").get(application.snapshot())).isEqualTo(1);
+    }
+
+    @Test
+    void anImportsSharesLapseOnlyOnceItIsGoneAndNoFeedHasTheirCommits() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient importer = fill(story, NAME, -FILLER);
+        fill(story, "restored", FILLER).process().kill();
+        HawserClient application = story.connect().hawser();
+        Share yard = story.await(application.createAsync(List.of("full"))).get(0);
+        story.await(application.runAsync(tx -> yard.counter("moves").add(tx, 1)));
+        long patienceMillis = AbandonedImports.PATIENCE_MICROS / 1_000;
+
+        story.passMillis(patienceMillis + 10_000);
+        assertThat(entryIn(story).deleting()).isFalse();
+        importer.process().kill();
+        story.passMillis(patienceMillis + 10_000);
+
+        assertThat(story.gateway().catalog().share(NAME)).isNull();
+        assertThat(story.gateway().catalog().share("restored")).isNotNull();
+        story.cluster.servers().forEach(SimulatedServer::cutPower);
+        story.recoverAndJudge();
+        HawserClient later = story.connect().hawser();
+        List<String> shown = new ArrayList<>();
+        long present = story.await(later.feeds().present("f*", 0)).latest();
+        for (HistoryPosition after = HistoryPosition.START; after.wholeTime() < present; ) {
+            HistoryPage page = story.await(later.feeds().page("f*", after));
+            page.shares().forEach(share -> shown.add(share.name()));
+            after = page.through();
+        }
+        assertThat(shown).containsExactly("full");
+    }
+
+    private static SimulatedClient fill(Scenario story, String name, long filler) {
+        SimulatedClient process = story.connect();
+        HawserClient importer = process.hawser();
+        importer.fillAs(filler);
+        Share share = story.await(importer.createAsync(List.of(name))).get(0);
+        story.await(importer.runAsync(tx -> share.counter("rows").add(tx, 1)));
+        return process;
     }
 
     @Test

@@ -1,7 +1,11 @@
 package dev.hawser.server.gateway.sessions;
 
+import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.history.HistoryPage;
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
@@ -9,11 +13,16 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.directory.group.AbandonedImports;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.shares.IdRanges;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +32,42 @@ import org.jspecify.annotations.Nullable;
  * <p>A share is closed from its creation, and never again once it has been reopened. So an old copy of the directory can only refuse too
  * much. A hello or a reopen names shares that the process has been given before, and needs no check.
  */
-record ClosedShares(Catalog catalog, Loop loop) {
+final class ClosedShares {
+    private final Catalog catalog;
+    private final Loop loop;
+    private final BooleanSupplier hasSessionEnded;
+
+    /** That of the import whose shares the session has last opened, or 0. */
+    private long filler;
+
+    private Timer renewal = Timer.NONE;
+
+    ClosedShares(Catalog catalog, Loop loop, BooleanSupplier hasSessionEnded) {
+        this.catalog = catalog;
+        this.loop = loop;
+        this.hasSessionEnded = hasSessionEnded;
+    }
+
+    /** Keeps the shares of an import from lapsing for as long as the session lasts, if it opens some. */
+    void keepAlive(List<ShareEntry> opened) {
+        opened.stream().filter(ShareEntry::mayLapse).findFirst().ifPresent(share -> {
+            if (share.filler() != filler) {
+                filler = share.filler();
+                renewal.cancel();
+                renew();
+            }
+        });
+    }
+
+    private void renew() {
+        if (!hasSessionEnded.getAsBoolean()) {
+            if (catalog.clusterVersion() >= Shares.FIRST_VERSION_WITH_DISCARDS) {
+                catalog.keepFilling(filler);
+            }
+            renewal = loop.schedule(AbandonedImports.RENEWAL_MICROS, this::renew);
+        }
+    }
+
     /** Returns why these shares cannot be used by a process that fills under this number, which is 0 for an application. */
     static @Nullable Problem toUse(List<ShareEntry> shares, long filler) {
         for (ShareEntry share : shares) {
@@ -45,7 +89,7 @@ record ClosedShares(Catalog catalog, Loop loop) {
                 : new Problem(Problem.Code.INVALID, "shares cannot be closed until all servers have release 0.6.0");
     }
 
-    /** Passes a reply on, unless it is a page of the history with commits of a closed share. To leave those out would make a gap. */
+    /** Passes a reply on, unless it is a page of the history with commits of a closed share. To leave those out would make a gap, unless it has been discarded. */
     Answer<ToProcess> withholdingHistory(Answer<ToProcess> answer) {
         return answer.after(reply -> {
             if (reply instanceof ToProcess.FeedPage page && !page.page().names().isEmpty()) {
@@ -60,16 +104,32 @@ record ClosedShares(Catalog catalog, Loop loop) {
         NavigableSet<Integer> ids = page.page().names().navigableKeySet();
         catalog.read(afresh, loop, answer.after(directory -> {
             Shares known = directory.shares();
-            Problem problem =
-                    toUse(ids.stream().map(known::get).filter(Objects::nonNull).toList(), 0);
+            Problem problem = toUse(
+                    ids.stream()
+                            .filter(id -> !known.discarded().contains(id))
+                            .map(known::get)
+                            .filter(Objects::nonNull)
+                            .toList(),
+                    0);
             if (problem != null) {
                 answer.fail(problem);
             } else if (ids.last() > known.highestId() && !afresh) {
                 passIfOpen(page, true, answer);
             } else {
-                answer.accept(page);
+                answer.accept(without(known.discarded(), page));
             }
         }));
+    }
+
+    private static ToProcess.FeedPage without(IdRanges discarded, ToProcess.FeedPage reply) {
+        HistoryPage page = reply.page();
+        NavigableMap<Integer, String> names = new TreeMap<>(page.names());
+        if (!names.keySet().removeIf(discarded::contains)) {
+            return reply;
+        }
+        var kept = new ByteWriter();
+        HistoryRecord.readAll(page.records()).forEach(record -> record.writeOnly(id -> !discarded.contains(id), kept));
+        return new ToProcess.FeedPage(reply.request(), new HistoryPage(page.through(), names, kept.toSlice()));
     }
 
     /** Answers with the closed shares that the identity may read. */
@@ -89,16 +149,19 @@ record ClosedShares(Catalog catalog, Loop loop) {
     void reopen(List<Integer> ids, Identity identity, Answer<Boolean> answer) {
         catalog.findByIds(ids, loop, answer.after(shares -> {
             Problem forbidden = Rights.lackingOnFound(identity, Right.WRITE, shares);
-            List<Integer> closed = shares.stream()
-                    .filter(ShareEntry::isClosed)
-                    .map(ShareEntry::id)
-                    .toList();
             if (forbidden != null) {
                 answer.fail(forbidden);
-            } else if (closed.isEmpty()) {
-                answer.accept(true);
+            } else if (shares.stream().noneMatch(ShareEntry::isClosed)) {
+                catalog.read(false, loop, answer.after(directory -> {
+                    if (ids.stream().anyMatch(directory.shares().discarded()::contains)) {
+                        answer.fail(new Problem(Problem.Code.INVALID, "the shares have been discarded meanwhile"));
+                    } else {
+                        answer.accept(true);
+                    }
+                }));
             } else {
-                catalog.endFilling(closed, loop, answer);
+                // The directory refuses if one of them has been discarded.
+                catalog.endFilling(ids, loop, answer);
             }
         }));
     }

@@ -84,7 +84,7 @@ final class Requests {
         this.origins = origins;
         this.account = services.requests().newAccount(caller.identity());
         this.loop = services.routes().loop();
-        closedShares = new ClosedShares(services.catalog(), loop);
+        closedShares = new ClosedShares(services.catalog(), loop, caller::isClosed);
         pageRoom = new PageRoom(services.pages(), loop);
     }
 
@@ -181,6 +181,7 @@ final class Requests {
             Answer<List<ShareEntry>> found = joining.after(shares -> {
                 Problem closed = forAnOperator ? null : ClosedShares.toUse(shares, open.filler());
                 if (closed == null) {
+                    closedShares.keepAlive(shares);
                     referrals.admit(shares, () -> joining.accept(shares));
                 } else {
                     joining.fail(closed);
