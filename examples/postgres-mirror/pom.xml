@@ -23,6 +23,10 @@
       <artifactId>hawser-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
@@ -31,6 +35,11 @@
     <dependency>
       <groupId>dev.hawser</groupId>
       <artifactId>hawser-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.hawser</groupId>
+      <artifactId>hawser-cli</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

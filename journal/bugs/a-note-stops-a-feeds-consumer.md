@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** Both clients leave the two maps out of a commit's changes, and so do the commands and HTTP, which use Java's. Backups and `snapshotAt` read the stored records, and keep the notes. Leaving them out on the servers would also have covered 0.5.0's clients, but a continuous backup reads the same pages, and needs them.
 
-**Cost.** A consumer of 0.5.0 still gets the notes, so the changelog says to upgrade it first.
+**Cost.** None. Since 0.7.0, gateways [leave them out for consumers of 0.5.0](the-code-of-0-5-0-keeps-three-wrong-answers.md).
 
 **Test.** `NotesInFeedsTest`, and "a consumer is not given the library's notes" in `feed.test.ts`.

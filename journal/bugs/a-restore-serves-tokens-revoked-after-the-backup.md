@@ -1,6 +1,6 @@
 # A restore serves tokens that were revoked after the backup
 
-Reports: issue 61. Harm: security. State: fixed.
+Reports: issue 61. Harm: security. State: partly fixed.
 
 **Found by** a search for hazards among the documented limits.
 
@@ -8,8 +8,10 @@ Reports: issue 61. Harm: security. State: fixed.
 
 **Fix.** Before it opens the cluster, a restore [revokes all tokens](../decisions/host/revoking-without-the-directory.md#after-a-restore) that were issued before it began, but for the operator's own. `--keep-tokens` leaves that out.
 
-**What is left.** A subject that was revoked after the backup gets in again if its provider still issues tokens to it. No cluster can know of that.
+**What is left.** A subject that was revoked after the backup gets in again if its provider still issues tokens to it. No cluster can know of that, since the record is lost with the site. We narrowed it in two ways. A continuous backup now reads the revocations every second also while it catches up, where it had read none. And the steps for a lost site repeat them before the restore opens the cluster. To have the restore demand a list would only add an option that is typed without thought.
+
+**For users.** A subject that was revoked after a backup gets into the restored cluster with a new token, unless you revoke it there again before the restore.
 
 **Cost.** Programs need new tokens after a restore.
 
-**Test.** `AccessChangesTest.aRestoreRefusesATokenThatWasRevokedAfterTheBackup`, whose case with `--keep-tokens` shows the former behaviour.
+**Test.** `AccessChangesTest.aRestoreRefusesATokenThatWasRevokedAfterTheBackup`, whose case with `--keep-tokens` shows the former behaviour. Also `aSubjectThatIsRevokedAgainBeforeTheRestoreIsNeverServed` and `FollowerTest.butItReadsTheRevocationsMeanwhile`. `aSubjectThatWasRevokedAfterTheBackupGetsNoNewTokenIn` is expected to fail.

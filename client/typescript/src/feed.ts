@@ -2,7 +2,7 @@ import type { Requests } from './connection/requests.js';
 import { NotRetainedError } from './errors.js';
 import { ALL_COLLECTIONS, type FeedCommit, readRecords, RecordedCommit } from './feed-commit.js';
 import { Snapshot } from './view/snapshot.js';
-import { covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
+import { BEFORE_RESTORE, covers, endOfTime, type HistoryPosition, LAST_PART } from './wire/history.js';
 import type { ConsumerEntry } from './wire/messages.js';
 import { hex } from './wire/id.js';
 import type { Incoming } from './wire/to-process.js';
@@ -198,6 +198,8 @@ export class Feed implements AsyncIterable<FeedBatch> {
       );
     }
     if (cluster !== this.#cluster) {
+      // The consumer has come with the restore, so its next read names the position at which the new history begins.
+      if (this.#consumer.position.commit === BEFORE_RESTORE) return this.#consumer.position;
       throw new RangeError(
         `The position is from cluster ${cluster}, and this is cluster ${this.#cluster}. A cluster that was restored from a backup has ` +
           'none of the earlier history. Copy the shares afresh, and go on from there.',

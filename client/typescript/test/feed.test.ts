@@ -106,6 +106,20 @@ test('positions name the history, which outlasts a recovery, and those of anothe
   expect(() => feed.seek(`0000000000000002-${endOfTime(5)}`)).toThrow('restored from a backup');
 });
 
+test('a restored consumer that seeks its old position is told where the new history begins', async () => {
+  const position = { commit: '0'.repeat(64), part: LAST_PART };
+  const opened = { history: 1n, time: 9, consumers: [{ name: 'billing', position }] };
+  const ask = async ({ after }: { after: unknown }) => {
+    expect(after).toEqual(position);
+    return { kind: 'notRetained', wholeAfter: 7 };
+  };
+  const feed = new Feed({ ask } as unknown as Requests, 1_000, opened as unknown as Incoming<'consumers'>, Symbol());
+
+  feed.seek(`0000000000000002-${endOfTime(5)}`);
+
+  await expect(feed.next()).rejects.toMatchObject({ oldestPosition: `0000000000000001-${endOfTime(7)}` });
+});
+
 test('the past tells who changed a key, and what the shares held', async () => {
   const [planner, auditor] = [await cluster.connect(), await cluster.connect()];
   const [a, b, c] = await planner.create(['past/a', 'past/b', 'past/c']);

@@ -13,6 +13,9 @@ export interface HistoryPosition {
 /** It lies after all the records of a commit. */
 export const LAST_PART = 2 ** 52 - 1;
 
+/** The commit at which a consumer stands that a restore has brought back. */
+export const BEFORE_RESTORE = '0'.repeat(64);
+
 const LAST_ID = '7fffffffffffffffffffffffffffffff7fffffffffffffff';
 
 /** Returns what follows all the commits of a time. */

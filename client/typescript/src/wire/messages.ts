@@ -519,7 +519,7 @@ export type ToProcess =
   | { kind: 'feedPage'; request: number; page: values.HistoryPage }
   | { kind: 'notRetained'; request: number; wholeAfter: number }
   | { kind: 'timeFound'; request: number; time: number; laterAfter?: number }
-  | { kind: 'present'; request: number; history: bigint; earliest: number; latest: number; version: bigint; shares: ListedShare[]; timeOfDayMicros: bigint; closed?: number[] }
+  | { kind: 'present'; request: number; history: bigint; earliest: number; latest: number; version: bigint; shares: ListedShare[]; timeOfDayMicros: bigint; closed?: number[]; unchecked?: number[] }
   | { kind: 'fetched'; request: number; share: number; generation: number; movedTo: number; extract: Extract }
   | { kind: 'hits'; request: number; hits: Hit[] }
   | { kind: 'turnGrantedAt'; id: values.TxId; turn: number; rank: bigint; limitMicros: number; view: number }
@@ -618,7 +618,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 170:
       return { kind: 'timeFound', request: input.varint(), time: input.varint(), laterAfter: input.varint() };
     case 85:
-      return { kind: 'present', request: input.varint(), history: input.i64(), earliest: input.varint(), latest: input.varint(), version: input.bigVarint(), shares: input.list((input) => readListedShare(input)), timeOfDayMicros: input.i64(), closed: optionals.get(optional, 1, (input) => input.list((input) => input.varint())) };
+      return { kind: 'present', request: input.varint(), history: input.i64(), earliest: input.varint(), latest: input.varint(), version: input.bigVarint(), shares: input.list((input) => readListedShare(input)), timeOfDayMicros: input.i64(), closed: optionals.get(optional, 1, (input) => input.list((input) => input.varint())), unchecked: optionals.get(optional, 2, (input) => input.list((input) => input.varint())) };
     case 90:
       return { kind: 'fetched', request: input.varint(), share: input.varint(), generation: input.varint(), movedTo: input.varint(), extract: readExtract(input) };
     case 91:

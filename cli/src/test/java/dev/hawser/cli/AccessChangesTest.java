@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tokens, signing keys and certificates change while a server runs. */
 @Timeout(120)
@@ -125,6 +126,48 @@ class AccessChangesTest {
             assertThat(operator("revoke", "--all").succeeded()).contains("Sessions ended: 1, ", "'ann'");
             assertThat(operator("revoke", "--list").succeeded()).contains("all tokens but");
         }
+    }
+
+    @Test
+    void revokingAllTokensOfAnEarlierTimeLetsNoneBackIn() {
+        String stolen = tokenOf("ann");
+        operator("revoke", "--all").succeeded();
+
+        operator("revoke", "--all", "--issued-before", "2020-01-01T00:00:00Z").succeeded();
+
+        assertThatThrownBy(() -> connect(stolen)).hasMessageContaining("revoked");
+    }
+
+    @Test
+    void aSubjectThatIsRevokedAgainBeforeTheRestoreIsNeverServed(@TempDir Path folder) {
+        try (TestCluster restored = loseTheSiteAfterRevokingAnn(folder)) {
+            addresses = restored.addresses();
+            assertThat(operator("revoke", "--subject", "ann").exitStatus()).isEqualTo(3);
+            operator("restore", folder.resolve("backup")).succeeded();
+
+            assertThatThrownBy(() -> connect(tokenOf("ann"))).hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-restore-serves-tokens-revoked-after-the-backup.md",
+            withExceptions = AssertionError.class)
+    void aSubjectThatWasRevokedAfterTheBackupGetsNoNewTokenIn(@TempDir Path folder) {
+        try (TestCluster restored = loseTheSiteAfterRevokingAnn(folder)) {
+            addresses = restored.addresses();
+            operator("restore", folder.resolve("backup")).succeeded();
+
+            assertThatThrownBy(() -> connect(tokenOf("ann"))).hasMessageContaining("revoked");
+        }
+    }
+
+    private TestCluster loseTheSiteAfterRevokingAnn(Path folder) {
+        operator("backup", folder.resolve("backup")).succeeded();
+        assertThat(operator("revoke", "--subject", "ann").output()).contains("is recorded");
+        ClusterPlan plan = ClusterPlan.servers(1).forRestore();
+        security.serverSettings().forEach(plan::setting);
+        return TestCluster.start(plan);
     }
 
     @Test

@@ -438,6 +438,25 @@ class ContinuousBackupTest {
     }
 
     /** Runs the backup from before the work until it has all of that. */
+    @Test
+    void aBackupThatRunsWhileItsEmptyClusterIsRestoredIntoHasNoMomentOfThatRestore() throws Exception {
+        Path file = folder.resolveSibling("port.backup");
+        try (var source = TestCluster.start(1)) {
+            Hawser hawser = source.connect();
+            var boxes = hawser.create("yard").counter("boxes");
+            hawser.run(tx -> boxes.add(tx, 1));
+            hawser("backup", "-c", source.addresses(), file).succeeded();
+        }
+        try (var cluster = TestCluster.start(1)) {
+            following(cluster, () -> {
+                hawser("restore", "-c", cluster.addresses(), file).succeeded();
+                await(() -> hawser("restore", "--check", folder).output().contains("1 objects"));
+            });
+        }
+
+        assertThat(hawser("restore", "--check", folder).succeeded()).contains("It has a gap");
+    }
+
     private void following(TestCluster cluster, Runnable work, String... options) throws InterruptedException {
         Object[] command = Stream.concat(
                         Stream.of("backup", "--follow", "-c", cluster.addresses(), folder.toString()),

@@ -103,6 +103,10 @@ class LostSiteTest {
 
             String gap = hawser("changes", "yard/*", "-c", address, "--consumer", "billing", "--until-now")
                     .failed();
+            assertThat(hawser("changes", "yard/*", "-c", address, "--consumer", "billing", "--after", ahead)
+                            .failed())
+                    .as("one that stores its position is told the same")
+                    .isEqualTo(gap);
             assertThat(changes("-c", address, "--consumer", "billing", "--until-now", "--after", positionIn(gap)))
                     .singleElement()
                     .asString()

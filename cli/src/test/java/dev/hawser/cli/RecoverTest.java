@@ -12,12 +12,15 @@ import dev.hawser.SharedMap;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.raw.RawSnapshot;
 import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.LocalCluster;
 import dev.hawser.launch.ServerProcess;
+import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -152,6 +155,11 @@ class RecoverTest {
         assertThat(build("first", "2.sealed", "2.again").failed()).contains("Only 1 of its 3 voters");
         assertThat(build("first", "1.sealed", "2.sealed").succeeded()).contains("Nothing is lost.");
         assertThat(step("install", 1, "1.sealed").failed()).contains("not a recovered cluster");
+        for (String file : List.of("1.sealed", "first")) {
+            assertThat(Files.readString(folder.resolve(file), StandardCharsets.ISO_8859_1))
+                    .as("an earlier release must refuse it")
+                    .contains("of Hawser, format " + Versions.CLUSTER.newest());
+        }
         installAndStart("first");
 
         try (Stream<Path> inData = Files.list(cluster.server(1).dataFolder())) {
@@ -230,14 +238,36 @@ class RecoverTest {
                 refused.output().replaceAll("(?s).*hawser (history [^']+)'.*", "$1* -c " + cluster.addresses());
         hawser((Object[]) listing.split(" ", -1)).succeeded();
         hawser("get", "-c", cluster.addresses(), "--as-operator", "yard").succeeded();
+        hawser("backup", "-c", cluster.addresses(), folder.resolve("closed.backup"))
+                .succeeded();
+        awaitPresent(follower, "running");
+        assertThat(closedOnceRestored("closed.backup")).contains("yard", "berth");
+        assertThat(closedOnceRestored("running")).contains("yard", "berth");
         hawser("recover", "reopen", "-c", cluster.addresses()).succeeded();
         awaitPresent(follower, "running");
+        assertThat(closedOnceRestored("running")).isEmpty();
         // The cluster rightly warns until the backup has acknowledged a position after the gap.
         while (hawser("status", "-c", cluster.addresses()).output().contains("consumer 'backup/")) {
             Thread.sleep(100);
         }
         hawser("status", "-c", cluster.addresses(), "--wait", 60).succeeded();
         move();
+    }
+
+    private List<String> closedOnceRestored(String backup) {
+        try (var restored = TestCluster.start(ClusterPlan.servers(1).forRestore())) {
+            hawser("restore", "-c", restored.addresses(), folder.resolve(backup))
+                    .succeeded();
+            var client = (HawserClient) restored.connect();
+            List<String> closed = client.closedShares().stream()
+                    .map(each -> each.share().name())
+                    .toList();
+            if (!closed.isEmpty()) {
+                hawser("reopen", "-c", restored.addresses(), "*").succeeded();
+            }
+            assertThat(counts(client)).containsExactly((long) -MOVES, (long) MOVES);
+            return closed;
+        }
     }
 
     /** Commits across both groups, and returns the last id. */

@@ -10,6 +10,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.launch.ChildJvm;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Folders;
 import dev.hawser.launch.LocalCluster;
@@ -113,6 +114,29 @@ class RollingUpgradeTest {
                 var lifts = client.open("yard").counter("lifts");
                 assertThat(client.<Long>transact(lifts::get)).isEqualTo(7);
             }
+        }
+    }
+
+    /** Such a gateway would be of release 0.5.0, which finds a subject only by its 'sub'. */
+    @Test
+    void aSubjectIsNotSaidToBeRevokedWhileAGatewayHasOnlyVersion10() throws Exception {
+        String release = "-Xbootclasspath/a:" + installed;
+        try (var cluster = LocalCluster.start(ClusterPlan.servers(1).gateways(1).jvmOptions(release))) {
+            cluster.servers().forEach(ServerProcess::wipe);
+            install("CLIENT|CLUSTER", "10, 10");
+            ChildJvm init = ChildJvm.of(
+                    HawserCommand.class,
+                    "init",
+                    "--replicas",
+                    "1",
+                    "--config",
+                    cluster.folder().configFile(1).toString());
+            assertThat(init.jvmOptions(release).start().waitFor()).isZero();
+            cluster.startAll();
+
+            Ran revoke = hawser("revoke", "-c", cluster.addresses(), "--subject", "ann@port.example");
+
+            assertThat(revoke.failed()).contains("is recorded", "] have release 0.5.0");
         }
     }
 

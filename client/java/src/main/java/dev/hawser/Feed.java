@@ -54,9 +54,10 @@ public interface Feed {
     String position();
 
     /**
-     * Goes on after the position, which may be earlier or later than the present one.
+     * Goes on after the position, which may be earlier or later than the present one. If a restore has brought the consumer into a new
+     * cluster, {@link #next} answers a position of the old one with a {@link NotRetainedException}.
      *
-     * @throws IllegalArgumentException if the text is no position, or is one of another cluster
+     * @throws IllegalArgumentException if the text is no position, or is otherwise one of another cluster
      */
     void seek(String position);
 

@@ -6,6 +6,7 @@ import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.TransactionOptions;
 import java.util.Optional;
+import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -13,6 +14,7 @@ import org.springframework.web.bind.annotation.PutMapping;
 import org.springframework.web.bind.annotation.RequestBody;
 import org.springframework.web.bind.annotation.RequestHeader;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.server.ResponseStatusException;
 
 @RestController
 class SlotController {
@@ -33,7 +35,7 @@ class SlotController {
                 : ResponseEntity.ok().eTag(slots.version(now, slot)).body(container);
     }
 
-    /** Without {@code If-Match} the slot must be empty. With it, the slot must be as the caller last saw it. */
+    /** Without {@code If-Match} the slot must be empty. With it, the slot must be as the caller last saw it, or for {@code *} just be taken. */
     @PutMapping("/slots/{slot}")
     ResponseEntity<Void> save(
             @PathVariable String slot,
@@ -42,7 +44,11 @@ class SlotController {
             throws OutcomeUnknownException {
         String shown = eTag.map(quoted -> quoted.replace("\"", "")).orElse(null);
         String saved = hawser.transact(TransactionOptions.labelled("save"), tx -> {
-            slots.onlyIfVersion(tx, slot, shown);
+            if (!eTag.equals(Optional.of("*"))) {
+                slots.onlyIfVersion(tx, slot, shown);
+            } else if (slots.get(tx, slot) == null) {
+                throw new ResponseStatusException(HttpStatus.PRECONDITION_FAILED);
+            }
             slots.put(tx, slot, container);
             return slots.version(tx, slot);
         });

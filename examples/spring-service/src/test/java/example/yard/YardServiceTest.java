@@ -50,6 +50,16 @@ class YardServiceTest {
     }
 
     @Test
+    void aStarMatchesAnySlotThatIsTaken() throws Exception {
+        assertThat(web.put("/slots/A-star", LIGHT, "If-Match", "*").statusCode())
+                .isEqualTo(412);
+        web.put("/slots/A-star", LIGHT);
+
+        assertThat(web.put("/slots/A-star", HEAVY, "If-Match", "*").statusCode())
+                .isEqualTo(204);
+    }
+
+    @Test
     void anAbortThatNobodyHandlesIsAnError() throws Exception {
         assertThat(web.get("/careless").statusCode()).isEqualTo(500);
     }

@@ -4,6 +4,7 @@ import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
 import dev.hawser.cli.common.PrintingCommand;
+import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocation.Kind;
@@ -14,6 +15,7 @@ import java.text.ParseException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -83,7 +85,35 @@ public final class RevokeCommand extends PrintingCommand {
                 operator.revocations().all().forEach(each -> out().println(describe(each)));
                 return 0;
             }
-            return report(revocation, operator.revoke(RevokeOrder.of(revocation, now.getEpochSecond())));
+            RevokeOrder.Done done = operator.revoke(RevokeOrder.of(revocation, now.getEpochSecond()));
+            if (done.sessions() == null && revocation.kind() == Kind.SUBJECT) {
+                requireInForce(revocation, done, oldGatewaysIn(operator.status()));
+            }
+            return report(revocation, done);
+        }
+    }
+
+    private static List<Integer> oldGatewaysIn(ClusterStatus status) {
+        return status.servers().stream()
+                .filter(server -> server.roles().contains("gateway"))
+                .map(ClusterStatus.ServerStatus::id)
+                .filter(id -> status.version() < Revocation.FIRST_VERSION_HELD
+                        && (status.awaitingUpgrade().isEmpty()
+                                || status.awaitingUpgrade().contains(id)))
+                .toList();
+    }
+
+    /** Gateways of 0.5.0 know a subject only by its 'sub'. A name is proved to be one only by the sessions that it has ended. */
+    private static void requireInForce(Revocation revocation, RevokeOrder.Done done, List<Integer> old) {
+        List<String> identities = Objects.requireNonNullElse(done.identities(), List.of());
+        if (!old.isEmpty() && !identities.equals(List.of(revocation.value()))) {
+            throw new IllegalStateException(
+                    ("The revocation of %s is recorded. But gateways %s have release 0.5.0, and enforce it only if that name is the tokens' 'sub'."
+                                    + " If it is not, revoke the 'sub' too%s, or upgrade or stop those gateways.")
+                            .formatted(
+                                    describe(revocation),
+                                    old,
+                                    identities.isEmpty() ? "" : ", such as '" + Cells.of(identities.get(0)) + "'"));
         }
     }
 
@@ -100,8 +130,7 @@ public final class RevokeCommand extends PrintingCommand {
         }
         out().println("Revoked: " + describe(revocation) + ".");
         if (sessions == null) {
-            out().println(
-                            "Until all servers are upgraded, they count no sessions, and find a subject only by its 'sub'.");
+            out().println("Until all servers are upgraded, they count no sessions.");
         } else {
             out().printf(
                             "Sessions ended: %,d%s.%n",

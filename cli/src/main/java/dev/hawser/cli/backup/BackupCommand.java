@@ -8,6 +8,8 @@ import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.cli.common.TimeOption;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.admin.Order;
 import dev.hawser.server.admin.ReadOnlyStatus;
 import java.io.IOException;
@@ -15,7 +17,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -118,8 +122,20 @@ public final class BackupCommand extends PrintingCommand {
             out().println("The history is shorter than the copy took, so all shares are copied at once, in memory.");
         }
         var client = (HawserClient) hawser;
-        long history = Futures.await(client.feeds().history());
-        return Cut.takeThrough(history, time, Copies.consumersIn(hawser), client::closedShares, hawser, patience)
+        ToProcess.Present present = Futures.await(client.feeds().present("*", 0));
+        Set<Integer> ids = Set.copyOf(present.unchecked());
+        Set<String> unchecked = present.shares().stream()
+                .filter(share -> ids.contains(share.id()))
+                .map(ListedShare::name)
+                .collect(Collectors.toSet());
+        return Cut.takeThrough(
+                        present.history(),
+                        time,
+                        Copies.consumersIn(hawser),
+                        client::closedShares,
+                        unchecked,
+                        hawser,
+                        patience)
                 .writeTo(path);
     }
 

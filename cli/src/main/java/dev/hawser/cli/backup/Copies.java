@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -127,11 +128,16 @@ public final class Copies {
                 consumers,
                 colocations,
                 quotas,
-                IntStream.range(0, shares.size())
-                        .filter(share -> closures.isClosed(shares.get(share), spool))
-                        .boxed()
-                        .toList());
+                positionsOf(shares, share -> closures.isClosed(share, spool)),
+                positionsOf(shares, share -> closures.isUnchecked(share.id())));
         return BackupFile.write(path, manifest, share -> spool.objectsOf(shares.get(share)));
+    }
+
+    static <T> List<Integer> positionsOf(List<T> shares, Predicate<T> test) {
+        return IntStream.range(0, shares.size())
+                .filter(share -> test.test(shares.get(share)))
+                .boxed()
+                .toList();
     }
 
     static List<IndexDefinition> indexesIn(Hawser hawser) {

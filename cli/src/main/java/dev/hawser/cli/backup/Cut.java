@@ -31,7 +31,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -61,7 +60,8 @@ public final class Cut {
             List<ConsumerEntry> consumers,
             Colocations colocations,
             Quotas quotas,
-            Predicate<ShareCopy> isClosed) {
+            Predicate<ShareCopy> isClosed,
+            Set<String> unchecked) {
         shares = copies.stream().map(ShareCopy::pages).toList();
         manifest = new Manifest(
                 new SecureRandom().nextLong() | 1,
@@ -76,10 +76,8 @@ public final class Cut {
                 consumers,
                 colocations,
                 quotas,
-                IntStream.range(0, copies.size())
-                        .filter(share -> isClosed.test(copies.get(share)))
-                        .boxed()
-                        .toList());
+                Copies.positionsOf(copies, isClosed),
+                Copies.positionsOf(copies, copy -> unchecked.contains(copy.name())));
     }
 
     /**
@@ -88,15 +86,16 @@ public final class Cut {
      * @throws IllegalStateException if there was no whole cut within the patience
      */
     public static Cut take(Hawser hawser, Duration patience) {
-        return takeThrough(0, 0, List.of(), List::of, hawser, patience);
+        return takeThrough(0, 0, List.of(), List::of, Set.of(), hawser, patience);
     }
 
-    /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. */
+    /** Takes a cut that also has every commit up to a time of that history, whether or not that was confirmed. It is given the names of the shares that a recovery has closed. */
     static Cut takeThrough(
             long history,
             long time,
             List<ConsumerEntry> consumers,
             Supplier<List<ClosedShare>> closedShares,
+            Set<String> unchecked,
             Hawser hawser,
             Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
@@ -187,7 +186,8 @@ public final class Cut {
                         Copies.quotasIn(hawser),
                         copy -> wasClosed.test(copy)
                                 && Closures.isStillClosed(
-                                        LoadNote.allIn(copy.pages()).values()));
+                                        LoadNote.allIn(copy.pages()).values()),
+                        unchecked);
             }
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IllegalStateException("No backup was taken, because " + obstacle + ". See 'hawser status'.");

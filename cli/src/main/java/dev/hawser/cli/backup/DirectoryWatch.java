@@ -23,9 +23,9 @@ final class DirectoryWatch {
     /** Commits go on while the directory is down, so their backup must not wait for it. */
     private static final long PATIENCE_MILLIS = 500;
 
-    private static final long CONSUMERS_EVERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Something that is logged when it changes. Nothing is logged until it has been read, which is once the backup has caught up. */
+    /** Something that is logged when it changes. Nothing is logged until it has been read. */
     private static final class Logged<T> {
         @Nullable
         T value;
@@ -53,6 +53,8 @@ final class DirectoryWatch {
     private final Logged<Quotas> quotas = new Logged<>();
     private final Logged<Closures.Listing> closures = new Logged<>();
     private long loggedVersion;
+    private @Nullable CompletableFuture<String> askedRevocations;
+    private long revocationsDueNanos = System.nanoTime();
     private long chronicledThrough;
     private @Nullable CompletableFuture<Chronicle> asked;
     private @Nullable List<ConsumerEntry> consumers;
@@ -87,6 +89,9 @@ final class DirectoryWatch {
             colocations.value = Copies.colocationsIn(hawser);
             quotas.value = Copies.quotasIn(hawser);
             version = reachedVersion;
+            askedRevocations = null;
+        } else if (increment.wholeAtMicros() == 0) {
+            pollRevocations();
         }
         boolean hasChanged = version != loggedVersion;
         loggedVersion = version;
@@ -104,12 +109,26 @@ final class DirectoryWatch {
                 changedConsumers());
     }
 
+    /** A backlog can take hours, and a restore of any moment needs the latest revocations. This waits for nothing. */
+    private void pollRevocations() {
+        CompletableFuture<String> answer = askedRevocations;
+        if (answer == null && System.nanoTime() - revocationsDueNanos >= 0) {
+            revocationsDueNanos = System.nanoTime() + POLL_NANOS;
+            askedRevocations = hawser.adminAsync("revocations", "{}");
+        } else if (answer != null && answer.isDone()) {
+            askedRevocations = null;
+            if (!answer.isCompletedExceptionally()) {
+                revocations.value = Json.read(answer.join(), Revocations.class);
+            }
+        }
+    }
+
     /** It waits for nothing, and so goes by the last answer that has come. */
     private @Nullable List<ConsumerEntry> changedConsumers() {
         List<ConsumerEntry> before = consumers;
         if (listing.isDone()) {
             consumers = listing.isCompletedExceptionally() ? before : listing.join();
-            if (System.nanoTime() - listedAtNanos >= CONSUMERS_EVERY_NANOS) {
+            if (System.nanoTime() - listedAtNanos >= POLL_NANOS) {
                 listedAtNanos = System.nanoTime();
                 listing = own.listForBackup();
             }

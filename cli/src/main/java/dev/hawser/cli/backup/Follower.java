@@ -53,6 +53,9 @@ final class Follower implements AutoCloseable {
     private HawserClient hawser;
     private boolean hasGap;
 
+    /** The time of a base without shares, until a commit has been read after it. */
+    private long emptyAt = Long.MAX_VALUE;
+
     Follower(
             Supplier<Hawser> connect,
             Path folder,
@@ -162,7 +165,7 @@ final class Follower implements AutoCloseable {
             report.accept("Reading some of the history again, because " + end.fault() + ".");
         }
         HistoryPosition position = end.position();
-        if (position.time() < Copies.statusOf(hawser).lastLossTime()) {
+        if (isBeforeALoss(position.time())) {
             // What has survived of the history before that recovery may have halves of commits.
             noteGap();
             return;
@@ -172,10 +175,12 @@ final class Follower implements AutoCloseable {
 
         var reader = new IncrementReader(hawser.feeds(), "*", position);
         var directory = new DirectoryWatch(hawser, consumer);
+        Manifest manifest = folder.manifest(base);
+        emptyAt = manifest.shares().isEmpty() ? manifest.time() : Long.MAX_VALUE;
         for (; ; number++) {
-            Increment first = Futures.await(reader.next());
+            Increment first = nextFrom(reader);
             // This comes after the first page, whose own position shows any later rollback.
-            if (isBare(position) && !isInThisHistory(folder.manifest(base))) {
+            if (isBare(position) && !isInThisHistory(manifest)) {
                 noteGap();
                 return;
             }
@@ -186,6 +191,22 @@ final class Follower implements AutoCloseable {
                 position = fill(log, first, reader, directory, consumer);
             }
         }
+    }
+
+    private boolean isBeforeALoss(long time) {
+        return time < Copies.statusOf(hawser).lastLossTime();
+    }
+
+    /** An empty cluster takes a restore, between whose own commits no moment is whole. */
+    private Increment nextFrom(IncrementReader reader) {
+        Increment next = Futures.await(reader.next());
+        if (emptyAt != Long.MAX_VALUE && next.records().length() > 0) {
+            if (isBeforeALoss(emptyAt)) {
+                throw new NotRetainedException("The cluster has been restored.", "");
+            }
+            emptyAt = Long.MAX_VALUE;
+        }
+        return next;
     }
 
     /** A base without increments has only its time, which a cluster that was rolled back would accept too. */
@@ -214,7 +235,7 @@ final class Follower implements AutoCloseable {
         var pace = new LogPace(System::nanoTime, log::sync, consumer::acknowledge);
         long bytes = 0;
         directory.beginLog();
-        for (Increment next = first; ; next = Futures.await(reader.next())) {
+        for (Increment next = first; ; next = nextFrom(reader)) {
             reader.reachedList().ifPresent(directory::onListed);
             bytes += log.write(directory.complete(next, reader.reachedVersion())::write);
             boolean isOver = bytes >= LOG_BYTES

@@ -63,12 +63,7 @@ final class Inventory {
         listedAt = new Dating(baseTime, Micros.ofMillis(base.takenAt().toEpochMilli()));
         indexesBefore = base.indexes();
         indexesAfter = indexesBefore;
-        if (base.closed() != null) {
-            Set<Integer> closed = Set.copyOf(base.closed());
-            for (int share = 0; share < base.ids().size(); share++) {
-                closures.takeIfUnknown(base.ids().get(share), closed.contains(share));
-            }
-        }
+        closures.take(base);
     }
 
     /** Takes the next record after the base, and tells whether later ones may matter. */

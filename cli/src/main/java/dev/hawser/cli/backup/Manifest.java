@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     has this position may continue the backup. An older backup's names nothing
  * @param consumers a restored cluster has these, to tell them that their history is gone
  * @param closed the positions of the shares that an import or a restore had closed. It is null before format 6, where only their notes tell
+ * @param unchecked the positions of those that a recovery had closed, as they may hold halves of commits
  */
 public record Manifest(
         long id,
@@ -43,7 +44,8 @@ public record Manifest(
         List<ConsumerEntry> consumers,
         Colocations colocations,
         Quotas quotas,
-        @Nullable List<Integer> closed) {
+        @Nullable List<Integer> closed,
+        List<Integer> unchecked) {
     /** Makes the manifest of a backup that cannot be rolled forward. */
     Manifest(
             long id,
@@ -58,7 +60,8 @@ public record Manifest(
             List<ConsumerEntry> consumers,
             Colocations colocations,
             Quotas quotas,
-            @Nullable List<Integer> closed) {
+            @Nullable List<Integer> closed,
+            List<Integer> unchecked) {
         this(
                 id,
                 time,
@@ -74,7 +77,8 @@ public record Manifest(
                 consumers,
                 colocations,
                 quotas,
-                closed);
+                closed,
+                unchecked);
     }
 
     void write(ByteWriter out) {
@@ -92,7 +96,7 @@ public record Manifest(
         out.writeList(consumers, ConsumerEntry::write);
         colocations.write(out);
         quotas.write(out);
-        out.writeInts(Objects.requireNonNull(closed));
+        out.writeInts(Objects.requireNonNull(closed)).writeInts(unchecked);
     }
 
     static Manifest read(ByteReader in, int format) {
@@ -119,7 +123,8 @@ public record Manifest(
                         List.of(),
                         Colocations.NONE,
                         Quotas.NONE,
-                        null)
+                        null,
+                        List.of())
                 : new Manifest(
                         id,
                         time,
@@ -135,6 +140,7 @@ public record Manifest(
                         in.hasMore() ? in.readList(ConsumerEntry::read) : List.of(),
                         format < 5 ? Colocations.NONE : Colocations.read(in),
                         format >= 5 && in.hasMore() ? Quotas.read(in) : Quotas.NONE,
-                        format < 6 ? null : in.readList(ByteReader::readInt));
+                        format < 6 ? null : in.readList(ByteReader::readInt),
+                        format < 6 ? List.of() : in.readList(ByteReader::readInt));
     }
 }

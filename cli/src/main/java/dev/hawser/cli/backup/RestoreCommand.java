@@ -156,6 +156,12 @@ public final class RestoreCommand extends PrintingCommand {
                     () -> cluster.builder().asOperator().deadline(DEADLINE).connect(),
                     olderTokens.stream().toList());
             out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
+            if (!manifest.unchecked().isEmpty()) {
+                out().printf(
+                                "A recovery had closed %,d shares, such as '%s', which may hold halves of commits. Check them, and then run: hawser reopen '*'%n",
+                                manifest.unchecked().size(),
+                                manifest.shares().get(manifest.unchecked().get(0)));
+            }
             out().printf(
                             "It has the backup's %,d revocations of tokens. %s%n",
                             manifest.revocations().all().size(),

@@ -63,7 +63,7 @@ public final class Restorer {
     /** The leases of each share. */
     private final List<LeasedKeys> leased;
 
-    /** For each share, the number under which an import or a restore had it closed, or 0. */
+    /** For each share, the number under which an import, a restore or a recovery had it closed, or 0. */
     private final long[] fillers;
 
     private Restorer(Hawser hawser, long backup, String order, List<LeasedKeys> leased, long[] fillers) {
@@ -130,6 +130,9 @@ public final class Restorer {
             manifest.closed()
                     .forEach(share -> fillers[share] = noted[share] != 0 ? noted[share] : Filling.BY_A_RESTORE);
         }
+        manifest.unchecked().stream()
+                .filter(share -> fillers[share] == 0)
+                .forEach(share -> fillers[share] = Filling.BY_A_RESTORE);
         return sizes;
     }
 
@@ -187,6 +190,7 @@ public final class Restorer {
                 LockSupport.parkNanos(REST_AFTER_DROPPING.toNanos());
             }
         }
+        hold(manifest.unchecked().stream().map(hidden::get).toList());
         orderForEachIndex("create-index", manifest);
         manifest.indexes().stream()
                 .filter(IndexDefinition::unique)
@@ -205,6 +209,18 @@ public final class Restorer {
             client.fillAs(filler);
             Batches.of(names).forEach(batch -> client.create(batch).forEach(Share::close));
             client.fillAs(0);
+        });
+    }
+
+    /** Notes that the shares wait for an operator, which 'hawser reopen' and later backups go by. */
+    private void hold(List<String> hidden) {
+        var writes = new BulkWriter(hawser, "restore");
+        Batches.withNotes(hawser, hidden, shares -> {
+            writes.submit(tx -> {
+                shares.forEach(share -> LoadNote.holdAfterARecovery(tx.writer(share.name())));
+                hawser.admin("confirm-restore", order);
+            });
+            writes.awaitAll();
         });
     }
 

@@ -39,7 +39,7 @@ public final class Batches {
     }
 
     /** Gives the action each batch while only the {@link LoadNote}s of its shares are open. */
-    static void withNotes(Hawser hawser, List<String> names, Consumer<List<Share>> action) {
+    public static void withNotes(Hawser hawser, List<String> names, Consumer<List<Share>> action) {
         for (List<String> batch : of(names)) {
             List<Share> opened =
                     batch.stream().map(name -> hawser.openAsync(name, Range.of(LoadNote.MAP))).toList().stream()

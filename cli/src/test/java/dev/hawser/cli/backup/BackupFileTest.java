@@ -60,6 +60,7 @@ class BackupFileTest {
                     List.of(),
                     Colocations.NONE,
                     Quotas.NONE,
+                    List.of(),
                     List.of())::write);
             for (Block block : blocks) {
                 out.write(block::write);

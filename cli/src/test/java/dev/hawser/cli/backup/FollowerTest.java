@@ -16,6 +16,8 @@ import dev.hawser.server.directory.Colocations;
 import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.Quotas;
+import dev.hawser.server.directory.Revocation;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,6 +100,20 @@ class FollowerTest {
             assertThat(first.colocations()).isNull();
             assertThat(first.quotas()).isNull();
             assertThat(first.revocations()).isNull();
+        }
+    }
+
+    @Test
+    void butItReadsTheRevocationsMeanwhile() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            var hawser = (HawserClient) cluster.connect();
+            var watch = new DirectoryWatch(hawser, new BackupConsumer(hawser.feeds(), folder));
+            var thief = new Revocation(Revocation.Kind.SUBJECT, "thief", Revocation.FOREVER, Revocation.FOREVER);
+            hawser.admin("revoke", Json.write(thief));
+
+            await(() -> new Revocations(List.of(thief))
+                    .equals(watch.complete(MadeUpFolder.commit(1, 1).increment(), 0)
+                            .revocations()));
         }
     }
 

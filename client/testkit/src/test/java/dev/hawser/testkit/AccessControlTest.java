@@ -123,6 +123,26 @@ class AccessControlTest {
     }
 
     @Test
+    void norOneThatWasDeletedBeforeTheTokenWasIssuedThoughItsNameIsStillFree() throws Exception {
+        SharedCounter boxes = ADMIN.create("freed/7").counter("boxes");
+        ADMIN.run(tx -> boxes.add(tx, 1));
+        String former = SECURITY.token("former", HOUR, "read:freed/7");
+        ADMIN.delete("freed/7", ADMIN.locate("freed/7").id());
+        // A token's time has whole seconds.
+        Thread.sleep(2_000);
+        String next = SECURITY.token("next", HOUR, "write:freed/7");
+
+        try (Hawser formerAgent = CLUSTER.builder().token(() -> former).connect();
+                Hawser nextAgent = CLUSTER.builder().token(() -> next).connect()) {
+            assertThatThrownBy(
+                            () -> nextAgent.history(HistoryQuery.of("freed/7")).toList())
+                    .isInstanceOf(AccessDeniedException.class)
+                    .hasMessageContaining("an earlier share named 'freed/7'");
+            assertThat(formerAgent.history(HistoryQuery.of("freed/7"))).hasSize(2);
+        }
+    }
+
+    @Test
     void aFeedTakesTheRightToReadAllOfItsPatternAndNamesWhoCommitted() throws Exception {
         try (Hawser crane = crane().connect();
                 Hawser billing = CLUSTER.builder()

@@ -50,7 +50,7 @@ public final class HeldRevocations {
 
     private volatile List<HeldRevocation> held;
     private volatile Sum sum = new Sum(Revocations.NONE, List.of(), Revocations.NONE);
-    private List<HeldRevocation> saved;
+    private volatile List<HeldRevocation> saved;
     private boolean isSaving;
     private boolean isOrdering;
     private int ticksHeld;
@@ -94,9 +94,12 @@ public final class HeldRevocations {
         return known.inForce;
     }
 
-    /** Any thread may ask. */
-    List<Revocation> all() {
-        return held.stream().map(HeldRevocation::revocation).toList();
+    /** Returns those that a restart would not lose. Any thread may ask. */
+    List<Revocation> saved() {
+        return held.stream()
+                .filter(saved::contains)
+                .map(HeldRevocation::revocation)
+                .toList();
     }
 
     /** Takes one from an operator, and tells whether it is held now. It is not if it adds nothing to the directory, or there are too many. */

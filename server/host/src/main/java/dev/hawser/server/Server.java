@@ -594,7 +594,7 @@ public final class Server {
     private CompletableFuture<ServerReport> askForReports() {
         // The gateway has ended the sessions that these name by the time it reports.
         long directoryVersion = control.copy().version();
-        List<Revocation> held = revocations.all();
+        List<Revocation> held = revocations.saved();
         List<CompletableFuture<ReplicaReport>> ofReplicas = replicas == null ? List.of() : replicas.reports();
         CompletableFuture<Optional<GatewayReport>> ofGateway = gateway == null
                 ? CompletableFuture.completedFuture(Optional.empty())

@@ -9,6 +9,7 @@ import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.admin.Admin;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Command;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
@@ -372,6 +373,11 @@ final class ServerCatalog implements Catalog {
     @Override
     public void findByIds(List<Integer> ids, Loop loop, Answer<List<ShareEntry>> answer) {
         control.loop().execute(() -> finder.findByIds(ids, answer.on(loop)));
+    }
+
+    @Override
+    public void readChronicle(Loop loop, Answer<Chronicle> answer) {
+        control.loop().execute(() -> control.client().readChronicle(0, answer.on(loop)));
     }
 
     @Override

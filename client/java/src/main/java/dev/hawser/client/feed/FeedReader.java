@@ -187,11 +187,7 @@ public final class FeedReader implements Feed {
     }
 
     public CompletableFuture<ToProcess.Consumers> acknowledgeAsync(String position) {
-        return keep(positions.parse(position));
-    }
-
-    public HistoryPosition parse(String position) {
-        return positions.parse(position);
+        return keep(parse(position));
     }
 
     public long serial() {
@@ -225,7 +221,14 @@ public final class FeedReader implements Feed {
 
     @Override
     public void seek(String position) {
-        seek(positions.parse(position));
+        seek(parse(position));
+    }
+
+    /** A consumer that has come with a restore stays where it is, so that its next read names the start of the new history. */
+    public HistoryPosition parse(String position) {
+        return consumer.position().equals(HistoryPosition.BEFORE_RESTORE) && positions.isForeign(position)
+                ? consumer.position()
+                : positions.parse(position);
     }
 
     private void seek(HistoryPosition position) {

@@ -23,6 +23,11 @@ record Positions(long cluster) {
                 + HEX.toHexDigits(id.owner());
     }
 
+    /** Tells whether the text is a position, but of another cluster. */
+    boolean isForeign(String text) {
+        return FORM.matcher(text).matches() && !text.startsWith(HEX.toHexDigits(cluster));
+    }
+
     HistoryPosition parse(String text) {
         Matcher parts = FORM.matcher(text);
         if (!parts.matches()) {

@@ -377,6 +377,7 @@ public sealed interface ToProcess extends Message {
      * @param shares those that are being deleted too. There are none if the version is the known one
      * @param timeOfDayMicros that of the leader whose clock is furthest behind. No commit that was stamped by then is after the latest time
      * @param closed the ids of the listed shares that are closed
+     * @param unchecked the ids of those that a recovery has closed, as they may hold halves of commits
      */
     @Kind(85)
     record Present(
@@ -387,7 +388,8 @@ public sealed interface ToProcess extends Message {
             @Big long version,
             List<ListedShare> shares,
             @Fixed long timeOfDayMicros,
-            @OptionalField(1) List<Integer> closed)
+            @OptionalField(1) List<Integer> closed,
+            @OptionalField(2) List<Integer> unchecked)
             implements ToProcess {
         /** Returns the shares that a copy has even if they have no commit. A closed share counts only from its first. */
         public List<ListedShare> openShares() {

@@ -269,11 +269,12 @@ class WireVectorsTest {
         messages.put("timesFound", new ToProcess.TimeFound(2, 300, 200));
         messages.put(
                 "present",
-                new ToProcess.Present(2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME, List.of()));
+                new ToProcess.Present(
+                        2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME, List.of(), List.of()));
         messages.put(
                 "presentWithClosed",
                 new ToProcess.Present(
-                        2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME, List.of(7)));
+                        2, -2, 200, 300, 9, List.of(new ListedShare(7, "yard/A", 200)), TIME, List.of(7), List.of()));
         messages.put("framePart", new ToProcess.FramePart(new Section(7, Section.Kind.ENTRIES, entries)));
         messages.put("fragment", new ToProcess.Fragment(entries));
         messages.put("progress", new ToProcess.Progress(300, POINTS.get(0)));

@@ -3,8 +3,15 @@ package dev.hawser.examples.mirror;
 import dev.hawser.ConsumerExistsException;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
-import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
+import dev.hawser.HawserBuilder;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -25,27 +32,68 @@ public final class Mirror {
 
     private Mirror() {}
 
-    public static void main(String[] arguments) throws SQLException {
-        if (arguments.length != 2) {
+    public static void main(String[] arguments) throws SQLException, IOException {
+        if (arguments.length != 2 && arguments.length != 4) {
             System.err.println(
-                    "Give the gateways and the database, as in: port-1:7400 'jdbc:postgresql://db/billing?user=billing'");
+                    "Give the gateways and the database, as in: port-1:7400 'jdbc:postgresql://db/billing?user=billing'\n"
+                            + "For a secured cluster, add the files of the authority and of the token.\n"
+                            + "With - for the gateways, it reads the lines of 'hawser changes'.");
             System.exit(2);
         }
-        try (Hawser hawser = Hawser.connect(arguments[0]);
-                Connection database = DriverManager.getConnection(arguments[1])) {
+        try (Connection database = DriverManager.getConnection(arguments[1])) {
             limitSilence(database);
             database.setAutoCommit(false);
-            Feed feed = openFeed(hawser);
-            feed.seek(loadPosition(database, feed.position()));
+            if (arguments[0].equals("-")) {
+                catchUp(database);
+                return;
+            }
+            HawserBuilder cluster = Hawser.builder(arguments[0]);
+            if (arguments.length == 4) {
+                cluster = cluster.trust(Path.of(arguments[2])).token(() -> tokenIn(Path.of(arguments[3])));
+            }
+            try (Hawser hawser = cluster.connect()) {
+                follow(openFeed(hawser), database);
+            }
+        }
+    }
+
+    private static String tokenIn(Path file) {
+        try {
+            return Files.readString(file).strip();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private static void follow(Feed feed, Connection database) throws SQLException {
+        makeTables(database, feed.position());
+        feed.seek(loadPosition(database));
+        database.commit();
+        while (true) {
+            String from = feed.position();
+            FeedBatch batch = feed.next();
+            savePosition(database, from, batch.position());
+            saveMoves(database, batch.commits().stream().map(Commit::of).toList());
             database.commit();
-            while (true) {
-                String from = feed.position();
-                FeedBatch batch = feed.next();
-                savePosition(database, from, batch.position());
-                saveMoves(database, batch.commits());
+            // The cluster's warnings go by this.
+            feed.acknowledge(batch.position());
+        }
+    }
+
+    /** The positions of one cluster sort as their commits do, so it can skip the lines that it has had. */
+    private static void catchUp(Connection database) throws SQLException, IOException {
+        String position = loadPosition(database);
+        database.commit();
+        var lines = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+        for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+            Commit commit = Commit.parse(line);
+            if (!commit.position().startsWith(position.substring(0, position.indexOf('-')))) {
+                throw new IllegalStateException("These lines are of another cluster than the mirror's position.");
+            } else if (commit.position().compareTo(position) > 0) {
+                savePosition(database, position, commit.position());
+                saveMoves(database, List.of(commit));
                 database.commit();
-                // The cluster's warnings go by this.
-                feed.acknowledge(batch.position());
+                position = commit.position();
             }
         }
     }
@@ -68,20 +116,24 @@ public final class Mirror {
     }
 
     /** Makes the tables if they are missing, with this first position. */
-    private static String loadPosition(Connection database, String first) throws SQLException {
+    private static void makeTables(Connection database, String first) throws SQLException {
         try (Statement sql = database.createStatement();
                 PreparedStatement insert =
                         database.prepareStatement("INSERT INTO feed VALUES ('mirror', ?) ON CONFLICT DO NOTHING")) {
             sql.execute("CREATE TABLE IF NOT EXISTS feed (consumer text PRIMARY KEY, position text NOT NULL)");
             sql.execute(
                     "CREATE TABLE IF NOT EXISTS moves (serial bigserial PRIMARY KEY, transaction text, at timestamptz, identity text,"
-                            + " label text, container text, from_slot text, to_slot text)");
+                            + " label text, container text, from_slot text, to_slot text, cluster_time bigint)");
             insert.setString(1, first);
             insert.execute();
-            try (ResultSet saved = sql.executeQuery("SELECT position FROM feed")) {
-                saved.next();
-                return saved.getString(1);
-            }
+        }
+    }
+
+    private static String loadPosition(Connection database) throws SQLException {
+        try (Statement sql = database.createStatement();
+                ResultSet saved = sql.executeQuery("SELECT position FROM feed")) {
+            saved.next();
+            return saved.getString(1);
         }
     }
 
@@ -96,24 +148,25 @@ public final class Mirror {
         }
     }
 
-    private static void saveMoves(Connection database, List<FeedCommit> commits) throws SQLException {
+    private static void saveMoves(Connection database, List<Commit> commits) throws SQLException {
         try (PreparedStatement insert =
-                database.prepareStatement("INSERT INTO moves VALUES (DEFAULT, ?, ?, ?, ?, ?, ?, ?)")) {
-            for (FeedCommit commit : commits) {
+                database.prepareStatement("INSERT INTO moves VALUES (DEFAULT, ?, ?, ?, ?, ?, ?, ?, ?)")) {
+            for (Commit commit : commits) {
                 var moves = new Moves();
                 commit.changes().forEach(moves::add);
-                for (String yard : commit.deletedShares()) {
+                for (String yard : commit.deletedYards()) {
                     insert.executeBatch();
                     empty(yard, database, moves);
                 }
                 for (Moves.Move move : moves.drain()) {
-                    insert.setString(1, commit.id().toString());
+                    insert.setString(1, commit.id());
                     insert.setObject(2, commit.timeOfDay().atOffset(ZoneOffset.UTC));
                     insert.setString(3, Moves.escape(commit.identity()));
                     insert.setString(4, Moves.escape(commit.label()));
                     insert.setString(5, move.container());
                     insert.setString(6, move.from());
                     insert.setString(7, move.to());
+                    insert.setLong(8, commit.time());
                     insert.addBatch();
                 }
             }

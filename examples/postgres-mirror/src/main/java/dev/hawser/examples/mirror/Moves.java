@@ -1,15 +1,11 @@
 package dev.hawser.examples.mirror;
 
-import dev.hawser.FeedChange;
-import dev.hawser.MappingException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the departures and arrivals of one commit, in texts that PostgreSQL can hold. */
@@ -32,13 +28,10 @@ final class Moves {
         return escape(yard).replace(":", "\\:") + ":" + escape(key);
     }
 
-    void add(FeedChange change) {
-        if (change.kind() != FeedChange.Kind.MAP || !change.collection().equals("slots")) {
-            return;
-        }
-        String before = numberIn(change.beforeJson(), () -> change.before(Mirror.Container.class));
-        String after = numberIn(change.afterJson(), () -> change.after(Mirror.Container.class));
-        String slot = slot(change.share(), change.key());
+    void add(Commit.Change change) {
+        String before = change.before() == null ? null : escape(change.before());
+        String after = change.after() == null ? null : escape(change.after());
+        String slot = slot(change.yard(), change.key());
         if (before != null && !before.equals(after)) {
             leave(before, slot);
         }
@@ -64,18 +57,5 @@ final class Moves {
 
     private Slots slotsOf(String container) {
         return byContainer.computeIfAbsent(container, unused -> new Slots(new ArrayDeque<>(), new ArrayDeque<>()));
-    }
-
-    /** A value without a number must not stop the mirror, and goes by its JSON. */
-    private static @Nullable String numberIn(@Nullable String json, Supplier<Mirror.@Nullable Container> value) {
-        if (json == null) {
-            return null;
-        }
-        try {
-            return escape(Objects.requireNonNullElse(
-                    Objects.requireNonNull(value.get()).number(), json));
-        } catch (MappingException noContainer) {
-            return escape(json);
-        }
     }
 }

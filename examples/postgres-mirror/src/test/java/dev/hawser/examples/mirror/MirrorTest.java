@@ -1,7 +1,6 @@
 package dev.hawser.examples.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.hawser.Feed;
 import dev.hawser.Hawser;
@@ -14,7 +13,6 @@ import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.Signals;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -40,33 +38,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Runs the mirror as a process of its own, against a real PostgreSQL. */
 @Timeout(180)
 class MirrorTest {
-    /** Debian's script makes a database for as long as a command runs. */
-    private static final Path VIRTUAL_ENVIRONMENT = Path.of("/usr/bin/pg_virtualenv");
-
-    private final Process postgres;
+    private final Postgres postgres;
     private final String url;
 
     MirrorTest() throws IOException {
-        assumeTrue(Files.exists(VIRTUAL_ENVIRONMENT), "It needs Debian's package postgresql.");
-        postgres = new ProcessBuilder(
-                        VIRTUAL_ENVIRONMENT.toString(),
-                        "-t",
-                        "sh",
-                        "-c",
-                        "echo \"jdbc:postgresql://localhost:$PGPORT/postgres?user=$PGUSER&password=$PGPASSWORD\"; cat")
-                .redirectErrorStream(true)
-                .start();
-        url = postgres.inputReader()
-                .lines()
-                .filter(line -> line.startsWith("jdbc:"))
-                .findFirst()
-                .orElseThrow();
+        postgres = new Postgres();
+        url = postgres.url;
     }
 
     @AfterEach
     void stopPostgres() throws Exception {
-        postgres.getOutputStream().close();
-        postgres.waitFor();
+        postgres.stop();
     }
 
     @ParameterizedTest

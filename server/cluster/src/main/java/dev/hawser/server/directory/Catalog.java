@@ -99,6 +99,9 @@ public interface Catalog extends Roster {
     /** Answers with this server's copy, perhaps within the call, or if asked to, with a version that has been read after the call. */
     void read(boolean afresh, Loop loop, Answer<Directory> answer);
 
+    /** Asks the directory for all of its chronicle. */
+    void readChronicle(Loop loop, Answer<Chronicle> answer);
+
     int shareCount();
 
     /** Returns how many shares come before this one in the order of names, in which numbers count by their value. */

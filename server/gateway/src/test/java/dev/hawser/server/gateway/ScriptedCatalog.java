@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Chronicle;
 import dev.hawser.server.directory.Confirmation;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.Layout;
@@ -317,5 +318,10 @@ final class ScriptedCatalog implements Catalog {
     @Override
     public void read(boolean afresh, Loop loop, Answer<Directory> answer) {
         answer.fail(new Problem(Problem.Code.UNAVAILABLE, "this catalog has no directory"));
+    }
+
+    @Override
+    public void readChronicle(Loop loop, Answer<Chronicle> answer) {
+        answer.accept(Chronicle.NONE);
     }
 }

@@ -15,6 +15,8 @@ import dev.hawser.server.peers.Vote;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SessionsTest {
     private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(3, 100, 200));
@@ -231,6 +233,33 @@ class SessionsTest {
 
         assertThat(process.takeOne(ToProcess.Welcome.class).version()).isEqualTo(10);
         assertThat(greet(new Hello(8, 0, "", 0, List.of()).speakingUpTo(9))).isEqualTo(Code.WRONG_VERSION);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ORDINARY", "SHORTCUT", "PRELOADING"})
+    void theFurtherSessionsOfTypeScriptsRelease050AreServedThoughTheyOfferOnlyVersion8(Hello.Role role) {
+        var process = new ScriptedProcess(scene);
+        process.say(new Hello(8, 0, "", 0, role == Hello.Role.ORDINARY ? List.of() : List.of(scene.yard.id()), role));
+        scene.runMillis(500);
+        process.say(new ToGateway.Probe(1));
+        scene.runMillis(500);
+
+        process.takeOne(ToProcess.Welcome.class);
+        assertThat(process.isClosed()).isFalse();
+    }
+
+    @Test
+    void aMainSessionOfVersion8IsStillRefused() {
+        assertThat(greet(new Hello(8, 0, "", 0, List.of(scene.yard.id())))).isEqualTo(Code.WRONG_VERSION);
+        assertThat(greet(new Hello(8, 0, "", 0, List.of(), Hello.Role.OPERATOR)))
+                .isEqualTo(Code.WRONG_VERSION);
+        var process = new ScriptedProcess(scene);
+        process.say(new Hello(8, 0, "", 0, List.of()));
+        scene.runMillis(500);
+
+        process.askToOpen(scene.yard);
+
+        assertThat(process.goodbye()).isEqualTo(Code.WRONG_VERSION);
     }
 
     private Code greet(ToGateway message) {

@@ -11,6 +11,7 @@ import dev.hawser.server.directory.Layout;
 import dev.hawser.server.directory.Orders;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Revocation;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.gateway.access.EndedSessions;
 import dev.hawser.server.placement.Control;
@@ -45,11 +46,11 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
 
     /** Enforces it at once, and has the directory record it. */
     void revoke(RevokeOrder order, Confirmation confirmation, Answer<Object> answer) {
-        Revocation revocation = order.revocation();
-        Directory copy = copyThatAllows(revocation);
+        Directory copy = copyThatAllows(order.revocation());
+        Revocation revocation = liftingNothing(order.revocation(), copy.revocations());
         boolean isHeld = isKnownToAll(copy)
                 && commandFor(revocation, control.loop()).fitsInto(copy.revocations())
-                && hold.test(new HeldRevocation(revocation, givenAt(order)));
+                && hold.test(new HeldRevocation(revocation, givenAt(order, copy.revocations())));
         if (!isHeld) {
             record(revocation, confirmation, answer);
             return;
@@ -101,12 +102,26 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
         return copy;
     }
 
+    /** An order against all tokens replaces the last, so it takes over a later time. Only one that revokes nothing is meant to lift it. */
+    private static Revocation liftingNothing(Revocation given, Revocations recorded) {
+        Revocation later = given.namesAll() && given.issuedThrough() >= 0
+                ? recorded.covering(given.kind(), given.value(), given.issuedThrough())
+                : null;
+        return later == null
+                ? given
+                : new Revocation(given.kind(), given.value(), later.issuedThrough(), given.expiry());
+    }
+
     private static boolean isKnownToAll(Directory directory) {
         return directory.releases().version() >= Revocation.FIRST_VERSION_HELD;
     }
 
-    private long givenAt(RevokeOrder order) {
-        return order.givenAt() != 0 ? order.givenAt() : secondsOf(control.loop());
+    /** A lift whose time has not come yet was given by a fast clock, and must not make a later order pass for an earlier one. */
+    private long givenAt(RevokeOrder order, Revocations recorded) {
+        long now = secondsOf(control.loop());
+        long givenAt = order.givenAt() != 0 ? order.givenAt() : now;
+        Revocation lift = recorded.covering(order.kind(), order.value(), Math.max(givenAt, now + 1));
+        return lift == null || lift.issuedThrough() == Revocation.FOREVER ? givenAt : lift.issuedThrough() + 1;
     }
 
     /** A gateway checks tokens only while it has the directory of the leaders that it hears, so a leader need do nothing. */
@@ -138,7 +153,7 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
                                     endedBy(revocation, replies).sessions(),
                                     silent.isEmpty()
                                             ? ""
-                                            : " Gateways %s have not confirmed it: if they run, repeat the command with --connect for each."
+                                            : " Gateways %s have not confirmed that they have saved it: if they run and their disks work, repeat the command with --connect for each."
                                                     .formatted(silent))));
         }));
     }

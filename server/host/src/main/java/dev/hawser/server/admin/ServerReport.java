@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
  * @param certificateProblem empty unless its certificate has expired, its new files cannot be used, or it cannot renew its keys for tokens
  * @param slowStores those that it would have lead nothing. It is null in release 0.5.0
- * @param heldRevocations those that it enforces though the directory has not recorded them. Release 0.5.0 leaves it out
+ * @param heldRevocations those that it enforces and has saved, though the directory has not recorded them. Release 0.5.0 leaves it out
  * @param activity what its gateway's sessions have done in the last minute. It is null in release 0.5.0, which also leaves the sizes out
  * @param gateway null if it is no gateway
  */

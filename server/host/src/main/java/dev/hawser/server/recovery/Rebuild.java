@@ -65,7 +65,7 @@ public final class Rebuild {
         this.folders = folders;
         this.into = into;
         requireOneCluster();
-        writer = into.begin(RecoveredCluster.KIND);
+        writer = FileKind.RECOVERED.begin(into);
         replayDirectory();
         try {
             long wholeSection = writer.add(pieces -> {

@@ -44,8 +44,6 @@ public record RecoveredCluster(
         List<CarriedHistory.Kept> kept,
         long unreadAfter,
         List<Roomy> roomy) {
-    static final String KIND = "recovered cluster of Hawser, format 3";
-    private static final String EARLIER_KIND = "recovered cluster of Hawser, format 2";
 
     /** A store with room, and how much history it is set to keep. */
     public record Roomy(int server, HistorySettings limits) {
@@ -76,8 +74,8 @@ public record RecoveredCluster(
     }
 
     public static RecoveredCluster open(Archive archive) throws IOException {
-        return archive.readManifest(
-                KIND,
+        return FileKind.RECOVERED.readManifest(
+                archive,
                 in -> new RecoveredCluster(
                         archive,
                         in.readLong(),
@@ -87,8 +85,7 @@ public record RecoveredCluster(
                         in.readVarint(),
                         in.readList(CarriedHistory.Kept::read),
                         in.hasMore() ? in.readVarint() : 0,
-                        in.hasMore() ? in.readList(Roomy::read) : List.of()),
-                EARLIER_KIND);
+                        in.hasMore() ? in.readList(Roomy::read) : List.of()));
     }
 
     /**

@@ -39,8 +39,6 @@ public record SealedFolder(
         long freeBytes,
         HistorySettings limits,
         List<HeldRevocation> revocations) {
-    private static final String KIND = "sealed data folder of Hawser, format 2";
-    private static final String EARLIER_KIND = "sealed data folder of Hawser, format 1";
 
     /**
      * Seals a folder, unless it is sealed already, and writes it into an empty file. The caller must keep servers off it meanwhile.
@@ -60,7 +58,7 @@ public record SealedFolder(
         Directory directory = new DirectoryFile(disk).load();
         var export = new LogExport(disk);
         label.seal(disk);
-        Archive.Writer writer = into.begin(KIND);
+        Archive.Writer writer = FileKind.SEALED.begin(into);
         var folder = new SealedFolder(
                 into,
                 label,
@@ -84,8 +82,8 @@ public record SealedFolder(
     }
 
     public static SealedFolder open(Archive archive) throws IOException {
-        return archive.readManifest(
-                KIND,
+        return FileKind.SEALED.readManifest(
+                archive,
                 in -> new SealedFolder(
                         archive,
                         new FolderLabel(in.readLong(), in.readInt()),
@@ -96,8 +94,7 @@ public record SealedFolder(
                         in.hasMore() ? in.readList(HeldBlocks::read) : List.of(),
                         in.hasMore() ? in.readVarint() : 0,
                         in.hasMore() ? HistorySettings.readLimits(in) : HistorySettings.DEFAULT,
-                        in.hasMore() ? in.readList(HeldRevocation::read) : List.of()),
-                EARLIER_KIND);
+                        in.hasMore() ? in.readList(HeldRevocation::read) : List.of()));
     }
 
     public int server() {

@@ -33,6 +33,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A host with a disk, on which one server runs, ends and runs again. */
@@ -246,13 +247,14 @@ public final class SimulatedServer {
     }
 
     /** Has a server that has done nothing yet begin again with an older release, and any cluster that it has founded too. */
-    void startOverAt(int version) {
+    void startOverAt(int version, UnaryOperator<Directory> past) {
         cutPower();
         try {
             Directory founded = new DirectoryFile(disk.mount(newProcess())).load();
             swapDisk(new SimulatedDisk(new Dice(id())));
             if (founded != null) {
-                new DirectoryFile(disk.mount(newProcess())).save(founded.with(new Releases(version, List.of(), 0)));
+                new DirectoryFile(disk.mount(newProcess()))
+                        .save(past.apply(founded).with(new Releases(version, List.of(), 0)));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

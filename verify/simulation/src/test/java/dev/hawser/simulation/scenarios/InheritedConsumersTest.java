@@ -3,6 +3,7 @@ package dev.hawser.simulation.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.hawser.Feed;
 import dev.hawser.NoSuchConsumerException;
 import dev.hawser.client.feed.Feeds;
 import dev.hawser.kernel.history.ConsumerEntry;
@@ -12,6 +13,8 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Command;
+import dev.hawser.server.directory.DirectoryState;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
@@ -52,6 +55,28 @@ class InheritedConsumersTest extends FeedStory {
                 feeds.asker().ask(number -> new ToGateway.OpenFeed(number, "newer", "yard", true), ToProcess.class);
         assertThatThrownBy(() -> cluster.await(asOf050, patience, "it is refused"))
                 .hasMessageContaining("--create newer");
+    }
+
+    @Test
+    void aRestoredClusterMakesAConsumerBeforeItsUpgradeHasEnded() {
+        var cluster = new SimulatedCluster(Shape.plain(1, 1, 1), new Dice(1), new Timeline(null));
+        long patience = Micros.ofSeconds(10);
+        cluster.startOverAt(
+                10,
+                founded -> new Command.BeginRestore(5, Micros.ofSeconds(1_000))
+                        .applyTo(new DirectoryState(founded, 0))
+                        .directory());
+        cluster.awaitReady();
+        SimulatedClient tool = cluster.newClient(0);
+        cluster.await(
+                tool.hawser().adminAsync("finish-restore", Json.write(Order.forBackup(5, 0))), patience, "it ends");
+        Feeds feeds = tool.hawser().feeds();
+
+        assertThatThrownBy(() -> cluster.await(feeds.open("audit", "*"), patience, "it is refused"))
+                .hasMessageContaining(NoSuchConsumerException.class.getName());
+        cluster.await(feeds.create("audit", "*", Feed.Start.NOW), patience, "it is created");
+
+        assertThat(cluster.await(feeds.list(), patience, "it lists")).hasSize(1);
     }
 
     @Test

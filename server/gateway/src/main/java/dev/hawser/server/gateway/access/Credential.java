@@ -17,6 +17,11 @@ public interface Credential {
     @Nullable
     Problem withdrawal(Revocations revocations);
 
+    /** Returns when it was issued, or if it does not say so, when it was shown. That is in seconds since 1970. */
+    default long issuedBy() {
+        return 0;
+    }
+
     /** Returns those of the revocations that name it. */
     default List<Revocation> revokedBy(Revocations revocations) {
         return List.of();

@@ -18,15 +18,24 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.peers.ConsumerChange;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToHistory;
+import dev.hawser.server.shares.IdRanges;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one request of a consumer, for an identity. */
-public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProcess> answer) {
+public record FeedRequests(Exchange exchange, Identity identity, Asker asker, Answer<ToProcess> answer) {
     private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}._/-]{1,100}");
     private static final String NO_CONSUMER = "*";
+
+    /**
+     * What version 10 leaves open about a session.
+     *
+     * @param takesNotesForData whether its consumers would fail at the notes that later releases write. A backup needs them
+     * @param createsOnPurpose whether it opens a missing consumer only in order to create it
+     */
+    public record Asker(boolean takesNotesForData, boolean createsOnPurpose) {}
 
     public void take(ToGateway.FeedRequest request) {
         Layout layout = exchange.catalog.layout();
@@ -41,7 +50,7 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
             exchange.catalog.read(
                     false, exchange.routes.loop(), answer.after(directory -> tellOfRestore(read, directory)));
         } else if (request instanceof ToGateway.ReadFeed read) {
-            Pages.read(exchange, layout, read, answer.after(page -> giveIfAllowed(PageFilter.apply(read, page))));
+            Pages.read(exchange, layout, read, answer.after(page -> give(PageFilter.apply(read, page))));
         } else if (request instanceof ToGateway.FindTime find) {
             exchange.catalog.read(false, exchange.routes.loop(), answer.after(directory -> findTime(find, directory)));
         } else if (request instanceof ToGateway.FindEnd find) {
@@ -141,22 +150,9 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                 : new Problem(Problem.Code.FORBIDDEN, "the token grants no read right on all of " + pattern);
     }
 
-    /** To leave out an earlier share of a name would make a silent gap, so the whole page is refused. */
-    private void giveIfAllowed(ToProcess reply) {
-        List<ListedShare> shares =
-                reply instanceof ToProcess.FeedPage page ? page.page().shares() : List.of();
-        for (ListedShare share : shares) {
-            ShareEntry present = exchange.catalog.share(share.name());
-            if (present != null && present.id() > share.id() && !identity.mayReadEarlierShares(share.name())) {
-                fail(
-                        Problem.Code.FORBIDDEN,
-                        ("this part of the history has an earlier share named '%s', which was deleted. To read that takes the admin right on"
-                                        + " it, or a grant with a '*'. Begin at a moment after its deletion, with 'since' or a consumer that starts now")
-                                .formatted(share.name()));
-                return;
-            }
-        }
-        answer.accept(reply);
+    private void give(ToProcess page) {
+        new DeletedShares(exchange, identity)
+                .giveIfAllowed(asker.takesNotesForData() ? PageFilter.withoutNewerNotes(page) : page, answer);
     }
 
     private @Nullable Problem problemWithPosition(HistoryPosition position) {
@@ -217,11 +213,11 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                     found -> giveFeed(open, open.pattern(), sought.latest(), layout, found);
             if (!sought.found().isEmpty()) {
                 give.accept(sought.found());
-            } else if (exchange.catalog.outcomesFrom() > 0) {
+            } else if (exchange.catalog.outcomesFrom() > 0 && !asker.createsOnPurpose()) {
                 fail(
                         Problem.Code.INVALID,
-                        ("there is no consumer '%1$s'. This cluster was restored or has lost commits, so it may have lost that too. Once"
-                                        + " all servers run 0.6.0, create it with: hawser consumers --create %1$s '%2$s'")
+                        ("there is no consumer '%1$s'. This cluster was restored or has lost commits, so it may have lost that too."
+                                        + " Create it with: hawser consumers --create %1$s '%2$s'")
                                 .formatted(open.consumer(), open.pattern()));
             } else {
                 ConsumerEntry wanted = entry(open.consumer(), 0, open.pattern(), HistoryPosition.START);
@@ -391,6 +387,8 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
         List<ShareEntry> matching = shares.stream()
                 .filter(share -> NamePatterns.matches(ask.pattern(), share.name()))
                 .toList();
+        // This too is read before the times, so a share that is no longer among them has been mended by then.
+        IdRanges unchecked = exchange.catalog.closedShares();
         Exchange.<ToHistory.Consumers>askEach(
                 exchange.catalog.dataGroups(),
                 (group, result) -> askLeader(group, NO_CONSUMER, null, result),
@@ -413,6 +411,10 @@ public record FeedRequests(Exchange exchange, Identity identity, Answer<ToProces
                         matching.stream()
                                 .filter(ShareEntry::isClosed)
                                 .map(ShareEntry::id)
+                                .toList(),
+                        matching.stream()
+                                .map(ShareEntry::id)
+                                .filter(unchecked::contains)
                                 .toList()))));
     }
 

@@ -10,22 +10,40 @@ import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Predicate;
 
 /**
  * Leaves out of a page what a search for one collection or key cannot want. Each client has its own text for a key, and judges the rest
  * itself, so this errs only towards keeping a change.
  */
 record PageFilter(String collection, String key) {
+    /** The notes that releases after 0.5.0 leave in shares unasked. */
+    private static final Set<String> NEWER_NOTES = Set.of(CollectionKey.KEY_NOTES, "$imports");
+
     static ToProcess apply(ToGateway.ReadFeed read, ToProcess reply) {
-        if (!(reply instanceof ToProcess.FeedPage found)
-                || (read.collection().isEmpty() && read.key().isEmpty())) {
+        return read.collection().isEmpty() && read.key().isEmpty()
+                ? reply
+                : withOnly(new PageFilter(read.collection(), read.key())::keeps, reply);
+    }
+
+    static ToProcess withoutNewerNotes(ToProcess reply) {
+        return withOnly(
+                change -> {
+                    CollectionKey owner = change.deletesShare() ? null : CollectionKey.owning(change.key());
+                    return owner == null || !NEWER_NOTES.contains(owner.name());
+                },
+                reply);
+    }
+
+    private static ToProcess withOnly(Predicate<HistoryRecord.Changes> isKept, ToProcess reply) {
+        if (!(reply instanceof ToProcess.FeedPage found)) {
             return reply;
         }
-        var filter = new PageFilter(read.collection(), read.key());
         HistoryPage page = found.page();
         var out = new ByteWriter();
-        HistoryRecord.readAll(page.records()).forEach(record -> record.writeChanges(filter::keeps, out));
+        HistoryRecord.readAll(page.records()).forEach(record -> record.writeChanges(isKept, out));
         return new ToProcess.FeedPage(found.request(), new HistoryPage(page.through(), page.names(), out.toSlice()));
     }
 

@@ -64,6 +64,7 @@ final class Connection implements Link.Listener {
     private int commitLimitTold;
 
     private int versionTold;
+    private boolean onlyAsks;
 
     /** The newest version that the process speaks, or 0 if this session need not hear of a switch. */
     private int awaitedVersion;
@@ -169,11 +170,14 @@ final class Connection implements Link.Listener {
     }
 
     private void take(ToGateway message, int bytes) {
-        if (session != null) {
+        if (session != null && onlyAsks && !OlderClient.isSentWhenOnlyAsking(message)) {
+            dismiss(wrongVersion(OlderClient.UNDERSTATED));
+        } else if (session != null) {
             session.take(message, bytes);
         } else if (!greeted && message instanceof Hello hello) {
             greeted = true;
-            greet(hello, LOOKS_PER_TICK);
+            onlyAsks = OlderClient.onlyAsks(hello);
+            greet(OlderClient.asMeant(hello), LOOKS_PER_TICK);
         } else {
             throw new MalformedException(ONLY_A_HELLO);
         }
@@ -233,13 +237,17 @@ final class Connection implements Link.Listener {
         dismiss(bookmarks.askLeaders() ? AHEAD_OF_THE_CLUSTER : Bookmarks.FORGED);
     }
 
+    private static Problem wrongVersion(Versions offered) {
+        return new Problem(
+                Code.WRONG_VERSION,
+                "the client speaks protocol %s, and the gateway %s: use the client library of the servers' release"
+                        .formatted(offered, Versions.CLIENT));
+    }
+
     private @Nullable Problem problemWith(Hello hello) {
         var offered = new Versions(hello.version(), hello.newestVersion());
         if (!offered.overlaps(Versions.CLIENT)) {
-            return new Problem(
-                    Code.WRONG_VERSION,
-                    "the client speaks protocol %s, and the gateway %s: use the client library of the servers' release"
-                            .formatted(offered, Versions.CLIENT));
+            return wrongVersion(offered);
         }
         if (!offered.overlaps(spokenVersions())) {
             return new Problem(Code.TRY_ELSEWHERE, "this client can be served once all servers have been upgraded");

@@ -59,6 +59,7 @@ final class Requests {
     private final ClosedShares closedShares;
     private final PageRoom pageRoom;
     private final boolean forAnOperator;
+    private final FeedRequests.Asker feedAsker;
     private final int maxOpenShares;
 
     /** The hash of an order that the access log has already, and that needs no second line when it is confirmed. No budget has room for more. */
@@ -72,7 +73,9 @@ final class Requests {
             RoomForShares room,
             Origins.OfSession origins,
             Referrals.OfSession referrals,
-            boolean forAnOperator) {
+            boolean forAnOperator,
+            FeedRequests.Asker feedAsker) {
+        this.feedAsker = feedAsker;
         this.referrals = referrals;
         this.forAnOperator = forAnOperator;
         maxOpenShares = forAnOperator ? Shares.MAX_SHARES : MAX_SHARES;
@@ -136,6 +139,7 @@ final class Requests {
         new FeedRequests(
                         services.history(),
                         caller.identity(),
+                        feedAsker,
                         forAnOperator ? answer : closedShares.withholdingHistory(answer))
                 .take(request);
     }

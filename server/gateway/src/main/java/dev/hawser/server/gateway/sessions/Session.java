@@ -22,6 +22,7 @@ import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.commits.Committer;
 import dev.hawser.server.gateway.frames.FormQuestions;
 import dev.hawser.server.gateway.frames.FrameStream;
+import dev.hawser.server.gateway.history.FeedRequests;
 import dev.hawser.server.gateway.lane.Bookmarks;
 import dev.hawser.server.gateway.lane.Caller;
 import dev.hawser.server.gateway.lane.OpenShare;
@@ -127,7 +128,20 @@ final class Session implements Caller, Fetches.Reader {
         .new OfSession(identity.name(), services.routes().loop());
         this.operators = hello.operator();
         this.referrals = services.referrals().newSession(!shortcut && !operators, frames, outlet);
-        this.requests = new Requests(services, this, address, frames, room, origins, referrals, operators);
+        this.requests = new Requests(
+                services,
+                this,
+                address,
+                frames,
+                room,
+                origins,
+                referrals,
+                operators,
+                new FeedRequests.Asker(
+                        !operators && OlderClient.hasSent(hello),
+                        operators
+                                || (!OlderClient.hasSent(hello)
+                                        && !outlet.speaks(ToGateway.ResumeFeed.FIRST_VERSION))));
     }
 
     /** Takes a message that came in so many bytes. */

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param names its subject, and the other names that it gives its bearer
  * @param id empty if the token has none
  * @param issuedAt in seconds since 1970, and 0 if the token does not say
+ * @param checkedAt likewise
  */
 public record CheckedToken(
         List<String> names,
         String id,
         String fingerprint,
         long issuedAt,
+        long checkedAt,
         Instant expiry,
         Supplier<@Nullable Problem> keyWithdrawal)
         implements Credential {
@@ -43,6 +45,11 @@ public record CheckedToken(
         } catch (NoSuchAlgorithmException impossible) {
             throw new AssertionError(impossible);
         }
+    }
+
+    @Override
+    public long issuedBy() {
+        return issuedAt == 0 ? checkedAt : Math.min(issuedAt, checkedAt);
     }
 
     @Override

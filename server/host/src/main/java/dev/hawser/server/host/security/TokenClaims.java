@@ -64,6 +64,7 @@ public final class TokenClaims {
                 claims.getIssueTime() == null
                         ? 0
                         : claims.getIssueTime().toInstant().getEpochSecond(),
+                Instant.now().getEpochSecond(),
                 expiry,
                 keyWithdrawal);
         Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);

@@ -417,6 +417,7 @@ class JwtAuthenticatorTest {
                 crane.id(),
                 crane.fingerprint(),
                 crane.issuedAt(),
+                crane.checkedAt(),
                 expiry.minusSeconds(600),
                 crane.keyWithdrawal());
 
