@@ -4,6 +4,7 @@ import { LeaseLostError } from './errors.js';
 import { Handle } from './handle.js';
 import type { KeptLease, LeaseKeeper, LeaseNote } from './lease-keeper.js';
 import { Draft } from './transaction/draft.js';
+import type { ShareWriter } from './transaction/share-writer.js';
 import type { Transaction } from './transaction/transaction.js';
 import { describeKey, KEY_CODECS, LEASE_NOTES, noteKeyOf } from './values/collection-keys.js';
 import { encodeObject } from './values/objects.js';
@@ -77,14 +78,16 @@ export class Lease<V> extends Handle {
   isHeld(context: ReadContext): boolean {
     const note = this.#map.has(context, this.#key) ? this.#notes.get(context, this.#noteKey) : undefined;
     const isOwn = note !== undefined && BigInt(note.token) === this.#token;
-    if (isOwn && context instanceof Draft) this.#showToken(context);
-    return isOwn;
+    if (!isOwn || !(context instanceof Draft)) return isOwn;
+    const writer = context.writer(this.#kept.share.name, this.#kept.share);
+    if (writer.endsLease(this.#map.ref(this.#key).key, this.#kept.note)) return false;
+    this.#showToken(writer);
+    return true;
   }
 
   /** The leader ends the lease with any write of its entry that comes without the token. */
-  #showToken(tx: Transaction): void {
-    const { share, note } = this.#kept;
-    const writer = tx.writer(share.name, share);
+  #showToken(writer: ShareWriter): void {
+    const { note } = this.#kept;
     if (this.#shownTo.has(writer) || writer.writesTo(note).length > 0) return;
     this.#shownTo.add(writer);
     writer.guard({ kind: 'matches', key: note, fields: encodeObject({ token: this.#token }) });

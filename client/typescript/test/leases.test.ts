@@ -43,6 +43,21 @@ test('a lease on a share that is not open outlasts one whose holder is never hea
   expect(() => hawser.lease(controllers, 'C', { ttlMs: 5 })).toThrow(RangeError);
 });
 
+// journal/bugs/a-delete-keeps-a-lease-that-its-transaction-acquired.md
+test.for(['earlier', 'own'])('a delete ends a lease of an %s transaction at once', async (acquirer) => {
+  const { hawser, controllers, lease } = await controller(`leases/deleted-${acquirer}`);
+  if (acquirer === 'earlier') await hawser.transact((tx) => lease.acquire(tx, 'held'));
+
+  const isShownAsHeld = await hawser.transact((tx) => {
+    lease.acquire(tx, 'held');
+    controllers.delete(tx, 'QC1');
+    controllers.put(tx, 'QC1', 'ordinary');
+    return lease.isHeld(tx);
+  });
+
+  expect([isShownAsHeld, lease.isHeld(hawser.snapshot())]).toEqual([false, false]);
+});
+
 // journal/bugs/a-put-of-the-same-value-is-deleted-with-the-lease.md
 test.for(['open', 'remote'])('a put of the value that it has read ends the lease: %s', async (path) => {
   const [holder, other] = [await controller(`leases/same-${path}`), await cluster.connect()];

@@ -1,7 +1,7 @@
 import { InDoubtError } from '../errors.js';
 import { contains, type Key, type KeyRange, sameBytes, type Span, withPrefix } from '../kernel/keys.js';
 import { count, diff, type Entry, get, put, remove, scan, type Tree } from '../kernel/tree.js';
-import { applyChange, type Write } from '../kernel/writes.js';
+import { applyChange, type Change, objectAfter, type Write } from '../kernel/writes.js';
 import { describeKey } from '../values/collection-keys.js';
 import { type ShareCopy, ShareReader } from '../view/share-copy.js';
 import type { Guard, Part } from '../wire/attempt.js';
@@ -86,6 +86,26 @@ export class ShareWriter extends ShareReader {
 
   writesTo(key: Key): readonly Write[] {
     return this.#writesByKey.get(key) ?? [];
+  }
+
+  /** Returns what its writes of the key so far would make of a stored object. */
+  replayOf(key: Key): (stored: Uint8Array) => Uint8Array | undefined {
+    const writes = [...this.writesTo(key)];
+    return (stored) =>
+      writes.reduce<Uint8Array | undefined>((object, write) => {
+        const change = changeBy(write, () => object);
+        return change ? objectAfter(change, object) : object;
+      }, stored);
+  }
+
+  /** Tells whether it has deleted a leased entry since it last wrote the note, which ends the lease. */
+  endsLease(entry: Key, note: Key): boolean {
+    const deletion = this.writesTo(entry)
+      .filter(({ kind }) => kind === 'delete')
+      .at(-1);
+    if (!deletion) return false;
+    const writes = [...this.#writes];
+    return !writes.slice(writes.indexOf(deletion)).some(({ key }) => key === note);
   }
 
   guard(guard: Guard): void {
@@ -202,19 +222,30 @@ export class ShareWriter extends ShareReader {
         this.tree = put(this.tree, key, write.object);
         return;
       }
-      case 'patchIfPresent':
-        if (this.peek(write.key)) this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
-        return;
-      case 'compute': {
-        const object = write.atLeader(this.peek(write.key));
-        if (typeof object !== 'string') this.tree = applyChange(this.tree, { kind: 'patch', key: write.key, object });
-        return;
+      default: {
+        const change = changeBy(write, () => this.peek(write.key));
+        if (change) this.tree = applyChange(this.tree, change);
       }
-      case 'replace':
-        this.tree = applyChange(this.tree, { ...write, kind: 'patch' });
-        return;
-      default:
-        this.tree = applyChange(this.tree, write);
     }
+  }
+}
+
+/** Returns what a write does to the key that it names, if anything. */
+function changeBy(write: Write, met: () => Uint8Array | undefined): Change | undefined {
+  switch (write.kind) {
+    case 'place':
+    case 'unplace':
+    case 'append':
+      return undefined;
+    case 'patchIfPresent':
+      return met() && { ...write, kind: 'patch' };
+    case 'compute': {
+      const object = write.atLeader(met());
+      return typeof object === 'string' ? undefined : { kind: 'patch', key: write.key, object };
+    }
+    case 'replace':
+      return { ...write, kind: 'patch' };
+    default:
+      return write;
   }
 }

@@ -1,5 +1,5 @@
 import { type Fields, readFields } from '../kernel/fields.js';
-import { bytesOfKey, type Key, sameBytes, textOfKey } from '../kernel/keys.js';
+import { bytesOfKey, type Key, sameBytes, textOfKey, withPrefix } from '../kernel/keys.js';
 import { entryOf } from '../kernel/maps.js';
 import { describeKey } from '../values/collection-keys.js';
 import { knownFieldsOf } from '../values/known-fields.js';
@@ -11,6 +11,9 @@ import { decodeValue, encodeContent, type Position, topOf } from '../values/valu
 import { FIRST_VERSION_WITH_KNOWN_FIELDS, type Guard, type Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
 import { refusalAt, type Site } from './site.js';
+
+/** A read for each of more blind removals could take a commit over the limit on its size, so their collections are read. */
+const MOST_KEYS_READ = 10_000;
 
 /** A record, at any depth, that a write stores. */
 export interface WrittenRecord {
@@ -48,8 +51,13 @@ export class UnknownFields {
   withGuards(part: Part, version: number): Part {
     const blind = this.#blind.filter(({ writer, key }) => writer.base.id === part.share && !writer.hasRead(key));
     if (blind.length === 0 || part.writes.length === 0) return part;
-    if (version < FIRST_VERSION_WITH_KNOWN_FIELDS)
-      return { ...part, reads: [...part.reads, ...new Set(blind.map(({ key }) => key))] };
+    if (version < FIRST_VERSION_WITH_KNOWN_FIELDS) {
+      const reads =
+        blind.length <= MOST_KEYS_READ
+          ? new Set(blind.map(({ key }) => key))
+          : Array.from(new Set(blind.map(({ prefix }) => prefix)), (prefix) => withPrefix(prefix));
+      return { ...part, reads: [...part.reads, ...reads] };
+    }
     const trees = new Map<Key, Uint8Array>();
     for (const { prefix, layout } of blind) {
       const [tree, other] = [knownFieldsOf(layout), trees.get(prefix)];

@@ -564,6 +564,22 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void veryManyBlindRemovalsReadOneRangeUntilThen() {
+        CollectionKey boxes = CollectionKey.of("boxes", CollectionKind.INTEGER_MAP);
+        KnownFields known = KnownFields.ofRecord().add("kg", null);
+        gateway.send(new ToProcess.Switched(Guard.OnlyKnownFields.SINCE_VERSION - 1));
+
+        var unused = client.runAsync(tx -> {
+            for (long number = 0; number < 130_000; number++) {
+                Raw.writer(tx, "yard").removesOnly(boxes.keyOf(number), known);
+                Raw.writer(tx, "yard").write(new Change.Delete(boxes.keyOf(number)));
+            }
+        });
+
+        assertThat(submitted().parts().get(0).reads()).containsExactly(boxes.range());
+    }
+
+    @Test
     void anAttemptIsNotRepeatedWhileItIsOverTheServersLimit() {
         var unused = rewriteSlot("!".repeat(1_000));
         Attempt attempt = submitted();

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.hawser.AbortReason;
+import dev.hawser.Added;
+import dev.hawser.Converters;
 import dev.hawser.FeedChange;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
 import java.math.BigDecimal;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What has been stored is found by the input that stored it. */
 class SoughtValuesTest {
@@ -54,6 +58,65 @@ class SoughtValuesTest {
 
         assertThat(hawser.find(field, new Slot(1))).hasSize(1);
         assertThat(hawser.findAsync(field, new Slot(1)).join()).hasSize(1);
+    }
+
+    enum Crane {
+        QUAY {}
+    }
+
+    interface Code {
+        String text();
+    }
+
+    @Test
+    void aValueIsFoundWhateverItsOwnClassIs() throws Exception {
+        Converters.register(Code.class, String.class, Code::text, text -> () -> text);
+        record Shift(ZoneId zone, Code code) {}
+        var shifts = hawser.create("shifts").map("shifts", Crane.class, Shift.class);
+        hawser.run(tx -> shifts.put(tx, Crane.QUAY, new Shift(ZoneId.of("Europe/Oslo"), () -> "A")));
+        createIndex("shifts", "zone");
+        createIndex("shifts", "code");
+
+        assertThat(hawser.find("zone", ZoneId.of("Europe/Oslo"))).hasSize(1);
+        assertThat(hawser.find("code", (Code) () -> "A")).hasSize(1);
+        assertThat(hawser.history(HistoryQuery.of("shifts").collection("shifts").key(Crane.QUAY)))
+                .hasSize(1);
+    }
+
+    @Test
+    void aMatchGivesItsKeyOnlyInTheNotedOrder() throws Exception {
+        record Cell(int row, int tier) {}
+        record Reordered(int tier, int row) {}
+        record Load(String number) {}
+        for (int i = 0; i < 40; i++) {
+            var cells = hawser.create("cells/" + i).map("cells", Cell.class, Load.class);
+            hawser.run(tx -> cells.put(tx, new Cell(12, 3), new Load("X")));
+        }
+        createIndex("cells", "number");
+
+        try (Hawser clerk = CLUSTER.connect()) {
+            assertThat(clerk.find("number", "X")).hasSize(40).allSatisfy(match -> {
+                assertThat(match.key(Cell.class)).isEqualTo(new Cell(12, 3));
+                assertThatThrownBy(() -> match.key(Reordered.class)).hasMessageContaining("Restore the order");
+            });
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-index-misses-an-added-field-at-zero.md")
+    void anAddedFieldIsFoundAtZero() throws Exception {
+        record Stacked(String number, @Added int tier) {}
+        var stacks = hawser.create("stacks").map("stacks", Stacked.class);
+        hawser.run(tx -> stacks.put(tx, "a", new Stacked("X", 0)));
+        createIndex("stacks", "tier");
+
+        assertThat(hawser.find("tier", 0)).hasSize(1);
+    }
+
+    private void createIndex(String map, String field) {
+        hawser.admin(
+                "create-index",
+                "{\"name\":\"%2$s\",\"pattern\":\"%1$s*\",\"map\":\"%1$s\",\"field\":\"%2$s\"}".formatted(map, field));
     }
 
     @Test

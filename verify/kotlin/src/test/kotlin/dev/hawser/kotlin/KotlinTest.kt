@@ -8,6 +8,7 @@ import dev.hawser.StoredAs
 import dev.hawser.Update
 import dev.hawser.testkit.TestCluster
 import java.io.File
+import java.math.BigDecimal
 import java.net.URLClassLoader
 import java.time.LocalDate
 import org.assertj.core.api.Assertions.assertThat
@@ -153,6 +154,25 @@ class KotlinTest {
         assertThatThrownBy { share.map("x", Weighed::class.java) }.hasMessageContainingAll("Weighed.tare", "tareOrDefault()")
         assertThatThrownBy { share.map("x", Held::class.java) }.hasMessageContaining("Held.hold")
         assertThatThrownBy { hawser.run { tx -> share.map("x", Heavy::class.java).put(tx, "a", Heavy(9_000, 0)) } }.hasMessageContaining("Heavy.tare")
+    }
+
+    @Test
+    fun `a local index finds a data class by its properties, and by its own equals`() {
+        data class Tariff(val amount: BigDecimal, val code: ByteArray)
+        data class Owner(val id: Int, val name: String) {
+            override fun equals(other: Any?) = other is Owner && id == other.id
+
+            override fun hashCode() = id
+        }
+        data class Bill(val tariff: Tariff, val owner: Owner)
+        val bills = share.map("bills", Bill::class.java)
+        hawser.run { tx -> bills.put(tx, "a", Bill(Tariff(BigDecimal("5.00"), byteArrayOf(1)), Owner(1, "Acme"))) }
+        val now = hawser.snapshot()
+
+        assertThat(bills.index { it.tariff }.find(now, Tariff(BigDecimal(5), byteArrayOf(1)))).containsOnlyKeys("a")
+        assertThat(bills.index { it.tariff }.find(now, Tariff(BigDecimal(6), byteArrayOf(1)))).isEmpty()
+        assertThat(bills.index { it.tariff.amount to 1 }.find(now, BigDecimal(5) to 1)).containsOnlyKeys("a")
+        assertThat(bills.index { it.owner }.find(now, Owner(1, ""))).containsOnlyKeys("a")
     }
 
     @Test

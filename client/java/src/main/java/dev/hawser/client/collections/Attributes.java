@@ -1,5 +1,6 @@
 package dev.hawser.client.collections;
 
+import dev.hawser.client.mapping.ReadValues;
 import dev.hawser.kernel.values.NormalForm;
 import dev.hawser.kernel.values.Values;
 import java.lang.reflect.Method;
@@ -23,25 +24,46 @@ final class Attributes {
 
     private record RecordValue(Class<?> type, List<@Nullable Object> components) {}
 
-    private Attributes() {}
+    private static final Attributes AS_STORED = new Attributes(true);
+    private static final Attributes BY_EQUALS = new Attributes(false);
 
-    /** Returns something that is equal for just the attributes that count as one. */
-    static @Nullable Object comparable(@Nullable Object attribute) {
+    private final boolean opensForms;
+
+    private Attributes(boolean opensForms) {
+        this.opensForms = opensForms;
+    }
+
+    /**
+     * Returns one or two things, of which two attributes share one if they count as the same, or none for null. Nothing shows whether the
+     * author of a data class or a converted class has written its {@code equals}, so both that and its stored form count.
+     */
+    static List<Object> comparables(@Nullable Object attribute) {
+        Object stored = AS_STORED.comparable(attribute);
+        Object own = BY_EQUALS.comparable(attribute);
+        return stored == null || own == null ? List.of() : stored.equals(own) ? List.of(stored) : List.of(stored, own);
+    }
+
+    private @Nullable Object comparable(@Nullable Object attribute) {
         byte[] number = attribute instanceof Number given ? normalFormOf(given) : null;
         if (number != null) {
             return new NumberValue(ByteBuffer.wrap(number));
         } else if (attribute instanceof byte[] bytes) {
             return ByteBuffer.wrap(bytes);
         } else if (attribute instanceof Optional<?> optional) {
-            return optional.map(Attributes::comparable);
+            return optional.map(this::comparable);
         } else if (attribute instanceof List<?> list) {
-            return list.stream().map(Attributes::comparable).toList();
+            return list.stream().map(this::comparable).toList();
         } else if (attribute instanceof Set<?> set) {
-            return new HashSet<>(set.stream().map(Attributes::comparable).toList());
+            return new HashSet<>(set.stream().map(this::comparable).toList());
         } else if (attribute instanceof Map<?, ?> map) {
             Map<@Nullable Object, @Nullable Object> entries = new HashMap<>();
             map.forEach((key, value) -> entries.put(comparable(key), comparable(value)));
             return entries;
+        }
+        ReadValues.Form form = opensForms && attribute != null ? ReadValues.formOf(attribute) : null;
+        if (form != null) {
+            return new RecordValue(
+                    form.type(), form.parts().stream().map(this::comparable).toList());
         }
         return attribute instanceof Record record ? comparableRecord(record) : attribute;
     }
@@ -62,7 +84,7 @@ final class Attributes {
     }
 
     /** A record keeps an {@code equals} that its author wrote. The one that the compiler writes is final. */
-    private static Object comparableRecord(Record record) {
+    private Object comparableRecord(Record record) {
         try {
             if (!Modifier.isFinal(
                     record.getClass().getMethod("equals", Object.class).getModifiers())) {

@@ -300,8 +300,25 @@ final class KeyClass<K> {
 
         @Override
         public Object join(Iterator<?> parts) {
-            return shape.build(
-                    components.stream().map(component -> component.join(parts)).toArray());
+            Object[] given =
+                    components.stream().map(component -> component.join(parts)).toArray();
+            Object key = shape.build(given);
+            for (int i = 0; i < given.length; i++) {
+                Object kept = shape.properties().get(i).in(key);
+                if (!given[i].equals(kept)
+                        && (kept == null || !partsOf(i, given[i]).equals(partsOf(i, kept)))) {
+                    throw new IllegalArgumentException(
+                            "Its constructor makes that " + key
+                                    + ", which names another entry. To move the entry, use a record that takes its parts as they are.");
+                }
+            }
+            return key;
+        }
+
+        private List<Object> partsOf(int component, Object value) {
+            List<Object> parts = new ArrayList<>();
+            components.get(component).split(value, parts);
+            return parts;
         }
     }
 }

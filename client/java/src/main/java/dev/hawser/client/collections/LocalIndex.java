@@ -23,7 +23,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
     private final Function<? super V, ? extends @Nullable A> attributeOf;
     private final boolean skipsUnreadable;
     private final Map<Object, Set<Key>> keysByAttribute = new HashMap<>();
-    private final Projection<K, V, Object> projection;
+    private final Projection<K, V, List<Object>> projection;
 
     LocalIndex(StoredMap<K, V> map, Function<? super V, ? extends @Nullable A> attributeOf, boolean skipsUnreadable) {
         this.skipsUnreadable = skipsUnreadable;
@@ -39,7 +39,7 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         Map<K, V> entries = new LinkedHashMap<>();
         for (Key stored : lookUp(reader.pages(), attribute, Integer.MAX_VALUE, true)) {
             K key = map.keysIn(reader).at(stored);
-            entries.put(key, map.require(context, key));
+            map.addTo(entries, key, map.require(context, key));
         }
         return ReadOnly.map(entries);
     }
@@ -80,23 +80,29 @@ final class LocalIndex<A, K, V> implements Index<A, K, V> {
         if (mustBeAll && !skipsUnreadable) {
             projection.requireAllReadable();
         }
-        return keysByAttribute.getOrDefault(Attributes.comparable(attribute), Set.of()).stream()
+        return Attributes.comparables(attribute).stream()
+                .flatMap(sought ->
+                        keysByAttribute.getOrDefault(sought, Set.of()).stream().limit(limit))
+                .sorted()
+                .distinct()
                 .limit(limit)
                 .toList();
     }
 
-    private @Nullable Object add(Key key, V value) {
-        Object attribute = Attributes.comparable(attributeOf.apply(value));
-        if (attribute != null) {
+    private @Nullable List<Object> add(Key key, V value) {
+        List<Object> attributes = Attributes.comparables(attributeOf.apply(value));
+        for (Object attribute : attributes) {
             keysByAttribute.computeIfAbsent(attribute, any -> new TreeSet<>()).add(key);
         }
-        return attribute;
+        return attributes.isEmpty() ? null : attributes;
     }
 
-    private void remove(Key key, Object attribute) {
-        Set<Key> keys = keysByAttribute.get(attribute);
-        if (keys != null && keys.remove(key) && keys.isEmpty()) {
-            keysByAttribute.remove(attribute);
+    private void remove(Key key, List<Object> attributes) {
+        for (Object attribute : attributes) {
+            Set<Key> keys = keysByAttribute.get(attribute);
+            if (keys != null && keys.remove(key) && keys.isEmpty()) {
+                keysByAttribute.remove(attribute);
+            }
         }
     }
 }

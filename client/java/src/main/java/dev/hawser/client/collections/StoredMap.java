@@ -3,6 +3,7 @@ package dev.hawser.client.collections;
 import dev.hawser.ChangeSet;
 import dev.hawser.EntryChange;
 import dev.hawser.Index;
+import dev.hawser.MappingException;
 import dev.hawser.ReadContext;
 import dev.hawser.Ref;
 import dev.hawser.SharedMap;
@@ -136,7 +137,7 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
         Map<K, V> entries = new LinkedHashMap<>();
         if (limit > 0 && start.compareTo(end) < 0) {
             for (var entry : reader.select(new Selection(new KeyRange(start, end), limit, backwards))) {
-                entries.put(own.at(entry.getKey()), mapper.read(reader, entry.getKey(), entry.getValue()));
+                addTo(entries, own.at(entry.getKey()), mapper.read(reader, entry.getKey(), entry.getValue()));
             }
         }
         return ReadOnly.map(entries);
@@ -197,6 +198,15 @@ public final class StoredMap<K, V> extends StoredCollection implements SharedMap
     @Override
     public void onlyIfVersion(Transaction tx, K key, @Nullable String version) {
         ObjectVersions.require(writer(tx), locate(tx, key), version);
+    }
+
+    /** Adds an entry to an answer, in which it must not take another's place. */
+    void addTo(Map<K, V> entries, K key, V value) {
+        if (entries.put(key, value) != null) {
+            throw new MappingException(
+                    "Two entries of %s have keys that equal %s. The equals of a key must compare all its parts."
+                            .formatted(this, key));
+        }
     }
 
     private @Nullable V decodeIfPresent(Key stored, byte @Nullable [] object) {

@@ -22,7 +22,7 @@ import java.util.SortedSet;
 import java.util.stream.Stream;
 
 /** Builds the codec of a class and of all that it holds or refers to, so that an unsupported type fails before any write. */
-public final class Codecs {
+final class Codecs {
     private static final List<Class<?>> GENERIC_TYPES =
             List.of(List.class, Set.class, Map.class, Optional.class, Ref.class);
 
@@ -38,9 +38,10 @@ public final class Codecs {
         return new Codecs().build(type, "the collection's value");
     }
 
-    /** Returns the class by which a value is mapped. A zone, a constant with a body or a converted interface has another as its own. */
-    public static Class<?> classOf(Object value) {
-        Class<?> own = value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+    /** Takes the class of a value, and returns that by which it is mapped. A zone, a constant with a body or a converted interface has another as its own. */
+    static Class<?> mappedAs(Class<?> actual) {
+        Class<?> parent = actual.getSuperclass();
+        Class<?> own = parent != null && parent.isEnum() ? parent : actual;
         Class<?> mapped = withSupertypes(own)
                 .filter(type -> ScalarCodec.of(type) != null || Converter.of(type) != null)
                 .findFirst()

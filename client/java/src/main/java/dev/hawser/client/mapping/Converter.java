@@ -93,7 +93,7 @@ public record Converter(
         return value;
     }
 
-    private Object store(Object value) {
+    Object store(Object value) {
         return Objects.requireNonNull(
                 toStored.apply(value), () -> "The converter of " + type.getName() + " gave null.");
     }

@@ -1,5 +1,7 @@
 package dev.hawser.client.mapping;
 
+import dev.hawser.MappingException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Compares decoded values by their contents. Their encodings would not do, as a record that was read keeps its stored form. Nor would
  * {@code equals}, which tells equal arrays apart, and which a record may define by its id alone.
  */
-final class ReadValues {
+public final class ReadValues {
     private static final ByClass<Optional<Shape>> SHAPES = new ByClass<>() {
         @Override
         protected Optional<Shape> computeValue(Class<?> type) {
@@ -22,7 +25,31 @@ final class ReadValues {
         }
     };
 
+    private static final ByClass<Optional<Function<Object, Form>>> FORMS = new ByClass<>() {
+        @Override
+        protected Optional<Function<Object, Form>> computeValue(Class<?> type) {
+            Converter converter = Converter.of(Codecs.mappedAs(type));
+            if (converter != null) {
+                return Optional.of(value -> new Form(converter.type(), List.of(converter.store(value))));
+            }
+            try {
+                return (Shape.isKotlin(type) ? SHAPES.get(type) : Optional.<Shape>empty())
+                        .map(shape -> value -> new Form(type, Arrays.asList(shape.argumentsOf(value))));
+            } catch (MappingException notShareable) {
+                return Optional.empty();
+            }
+        }
+    };
+
+    /** What a value is stored as. */
+    public record Form(Class<?> type, List<@Nullable Object> parts) {}
+
     private ReadValues() {}
+
+    /** Returns what a converter makes of a value, or the properties of a Kotlin data class, or else null. */
+    public static @Nullable Form formOf(Object value) {
+        return FORMS.get(value.getClass()).map(form -> form.apply(value)).orElse(null);
+    }
 
     static boolean same(@Nullable Object left, @Nullable Object right) {
         if (left instanceof Optional<?> one && right instanceof Optional<?> other) {
@@ -40,8 +67,13 @@ final class ReadValues {
         Shape shape = left == null || left instanceof StoredRef
                 ? null
                 : SHAPES.get(left.getClass()).orElse(null);
-        if (left == null || right == null || shape == null) {
-            return Objects.deepEquals(left, right);
+        if (left == null || right == null) {
+            return left == null && right == null;
+        } else if (shape == null) {
+            // Each read makes a new instance of a converted class, which may have no equals.
+            Form one = formOf(left);
+            Form other = formOf(right);
+            return Objects.deepEquals(left, right) || (one != null && other != null && same(one.parts, other.parts));
         }
         return shape.type().isInstance(right)
                 && shape.properties().stream().allMatch(property -> same(property.in(left), property.in(right)));

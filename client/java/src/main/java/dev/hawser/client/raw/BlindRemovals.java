@@ -1,6 +1,7 @@
 package dev.hawser.client.raw;
 
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.Span;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KnownFields;
@@ -14,6 +15,7 @@ import java.util.function.Predicate;
 
 /** The keys of one share whose objects a run removes or replaces without having read them, each with the fields that its program knows. */
 final class BlindRemovals {
+    private static final int MOST_KEYS_READ = 10_000;
     private static final byte[] NOTHING_KNOWN = KnownFields.ofRecord().encode();
 
     private final List<Key> keys = new ArrayList<>(2);
@@ -24,8 +26,15 @@ final class BlindRemovals {
         trees.add(known);
     }
 
-    List<Key> keys() {
-        return keys;
+    /** Returns what must count as read if the cluster cannot check the guards. Very many keys would take a run over the limit on its size. */
+    List<? extends Span> spans() {
+        return keys.size() <= MOST_KEYS_READ
+                ? keys
+                : keys.stream()
+                        .map(key -> Objects.requireNonNull(CollectionKey.owning(key))
+                                .range())
+                        .distinct()
+                        .toList();
     }
 
     /** Returns one guard for each collection that needs it. If the run has used two types for one, any later write of its keys conflicts. */

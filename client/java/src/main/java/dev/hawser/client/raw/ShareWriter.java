@@ -200,7 +200,7 @@ public final class ShareWriter implements ShareReader {
     /** Returns the guards for what {@link #removesOnly} was told. If the cluster cannot check those yet, the keys count as read instead. */
     public List<Guard> guardRemovals(boolean canClusterCheck) {
         if (removals != null && !canClusterCheck) {
-            removals.keys().forEach(reads::add);
+            removals.spans().forEach(reads::add);
         }
         return removals == null ? List.of() : removals.guards(this::hasRead);
     }

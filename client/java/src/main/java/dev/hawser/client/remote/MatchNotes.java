@@ -13,21 +13,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the hits of a lookup the {@linkplain KeyNames notes on their keys}. They are fetched ahead, since a match may be read where nothing may
- * block. A note never changes, so each is fetched once. Any thread may use it.
+ * block.
  */
 public final class MatchNotes {
-    private static final int MAX_REMEMBERED = 16_384;
     private static final int FETCHES_AT_ONCE = 32;
 
     private record Place(String share, long generation, Key note) {}
 
     private final Fetcher.Sender sender;
-    private final Map<Place, Pages> remembered = new ConcurrentHashMap<>();
 
     public MatchNotes(Fetcher.Sender sender) {
         this.sender = sender;
@@ -61,25 +58,11 @@ public final class MatchNotes {
     }
 
     private CompletableFuture<@Nullable Pages> noteAt(Place place) {
-        Pages known = remembered.get(place);
-        if (known != null) {
-            return CompletableFuture.completedFuture(known);
-        }
         return sender.fetch(place.share, place.generation, 0, true, Selection.of(place.note))
-                .<@Nullable Pages>thenApply(fetched ->
-                        remember(place, Pages.EMPTY.with(fetched.extract().objects())))
+                .<@Nullable Pages>thenApply(
+                        fetched -> Pages.EMPTY.with(fetched.extract().objects()))
                 .exceptionallyCompose(failure -> failure.getCause() instanceof NoSuchShareException
                         ? CompletableFuture.completedFuture(null)
                         : CompletableFuture.failedFuture(failure));
-    }
-
-    private Pages remember(Place place, Pages note) {
-        if (note.size() > 0) {
-            if (remembered.size() >= MAX_REMEMBERED) {
-                remembered.clear();
-            }
-            remembered.put(place, note);
-        }
-        return note;
     }
 }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** See journal/bugs/a-note-stops-a-feeds-consumer.md. */
 class NotesInFeedsTest extends TwoProcesses {
@@ -102,6 +103,17 @@ class NotesInFeedsTest extends TwoProcesses {
         assertOnlyASlot(changes.get(0));
         assertOnlyASlot(changes.get(1));
         assertThat(changes.get(2).key(Reordered.class)).isEqualTo(reordered);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-reordered-key-passes-where-no-note-is-left.md")
+    void alsoIfTheShareIsDeletedAndTheNoteIsOlderThanTheFeed() throws Exception {
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "X"));
+        Feed feed = us.createFeed("behind", yard.name(), Feed.Start.NOW);
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "Y"));
+        us.delete(yard.name(), us.locate(yard.name()).id());
+
+        assertOnlyASlot(nextChangeIn(feed));
     }
 
     private static void assertOnlyASlot(FeedChange change) {
