@@ -82,7 +82,7 @@ public final class Update {
 
     /**
      * Requires a field to be read as this value just before the update, in whatever form it is stored. Records and collections are
-     * compared by their contents, and other values by {@code equals}. A field that an older version of the record never wrote equals
+     * compared by their contents, and other values by {@code equals} or as they are stored. A field that an older version of the record never wrote equals
      * the default that it is read as, and also null unless it is {@link Added}. If a field has several guards, all must hold.
      */
     public Update onlyIf(String field, @Nullable Object expected) {
