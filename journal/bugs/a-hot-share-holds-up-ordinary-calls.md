@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** In both clients, up to 100 calls that await turns in one share no longer count. A convoy of ordinary keys spreads over many shares, or is longer, and still does.
 
-**What is left.** The losses of hot calls still count towards the one in twelve at which a process with a backlog allows less delay. We reckon that they were about one in twenty there. The run has not been repeated, and neither has `peak --fault overload`.
+**What is left.** The run has not been repeated, and neither has `peak --fault overload`.
 
 **Test.** `BesideAHotShareTest`, in which 895 of 1,700 ordinary calls failed, and now the slowest takes 0.5 s. `limiter.test.ts` has the rule.

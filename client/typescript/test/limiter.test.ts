@@ -21,21 +21,6 @@ test('reruns that overtake a backlog do not hide it', () => {
   expect(limiter.hasRoom(load)).toBe(false);
 });
 
-test('a process with a backlog allows less delay while many of its attempts lose', () => {
-  const limiter = new Limiter(new RecentRate(6500));
-  const load = { inFlight: 100, awaitingTurns: 0 };
-  for (let ms = 0; ms < 1_000; ms += 2) limiter.onBack(ms - 10, ms, load);
-  for (let ms = 1_000; ms < 3_000; ms += 2) limiter.onBack(ms - 100, ms, load);
-  expect(limiter.hasRoom(load)).toBe(true);
-
-  for (let ms = 3_000; ms < 5_000; ms += 2) {
-    if (ms % 10 === 0) limiter.onLossInBacklog();
-    limiter.onBack(ms - 100, ms, load);
-  }
-
-  expect(limiter.hasRoom(load)).toBe(false);
-});
-
 test("calls that await turns take room, unless they only wait for one share's hot keys", () => {
   const admission = new Admission(
     () => false,

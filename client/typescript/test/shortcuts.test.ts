@@ -322,6 +322,31 @@ describe('a turn on a hot key', () => {
   });
 });
 
+test("the share's other keys keep off the shortcut for as long as their turns wait long", async () => {
+  const { hawser, gateway, leader, shares, time, rewriteSlot } = await hotYard({}, { berthGroup: 1 });
+  const slots = shares[0]!.map<string>('slots');
+  async function editByATurn(way: ScriptedServer, waitMs: number) {
+    const [key, next] = [`entry${time()}`, time() + 1];
+    const call = hawser.tryTransact((tx) => slots.put(tx, key, `${slots.get(tx, key)}!`));
+    await pass(0);
+    await gateway.say(wire.lostOn(gateway.take('submit'), YARD, putSlot(key, '').key));
+    const grant = grantBy(way);
+    await pass(waitMs);
+    await way.say(grant);
+    await way.say(wire.committed(way.take('submit'), next));
+    await gateway.say(end(next));
+    expect(await call).toMatchObject({ status: 'committed' });
+  }
+
+  await editByATurn(leader, 5);
+  await editByATurn(leader, 150);
+  await editByATurn(gateway, 150);
+  await rewriteSlot();
+  leader.take('askTurn');
+  await editByATurn(gateway, 5);
+  await editByATurn(leader, 5);
+});
+
 describe('the view', () => {
   test('is the lowest of its sources', async () => {
     const { hawser, gateway, leader, time, counts } = await hotYard();

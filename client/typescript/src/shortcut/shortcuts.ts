@@ -17,6 +17,8 @@ const MAX_FOLLOWERS = 2;
 const NEW_LEADER_MS = 1000;
 /** An address that has failed is left alone for this long, or up to twice as long. */
 const REST_MS = 2000;
+/** A turn on another key of a hot share that waits so long shows that those keys queue too. */
+const CROWDED_MS = 100;
 
 /**
  * Where a process that contends for a hot object may open further connections, to the servers of the object's replicas:
@@ -58,6 +60,8 @@ export class Shortcuts implements Surroundings {
   /** The group of each share, as the gateway last told it. */
   readonly #groupOf = new Map<number, number>();
   readonly #earlyGrants = new Map<TransactionId, Incoming<'turnGrantedAt'>>();
+  /** Whether the last turn on another key of a hot share had to wait long. */
+  #areOtherKeysCrowded = false;
   /** Whether the followers send each step, and have not been told where to stop. */
   #followersAwaitEnd = false;
   #leaderIsNewUntilMs = -Infinity;
@@ -85,6 +89,12 @@ export class Shortcuts implements Surroundings {
   /** See `HotKeys.onGranted`. */
   onGranted(key: ShareKey, hintCountAtAsking: number): void {
     if (performance.now() >= this.#leaderIsNewUntilMs) this.hotKeys.onGranted(key, hintCountAtAsking);
+  }
+
+  /** Hears how long a turn that was mainly about the key has been waited for. */
+  onWaited(key: ShareKey, ms: number): void {
+    if (this.hotKeys.gatewayOf(key) !== undefined) return;
+    if (this.hotKeys.all.some(({ share }) => share === key.share)) this.#areOtherKeysCrowded = ms > CROWDED_MS;
   }
 
   /** Has the followers send each commit as soon as they know of it, since one of the next few will be the one that the turn waits for. */
@@ -165,6 +175,8 @@ export class Shortcuts implements Surroundings {
     // The other keys of a hot key's share use its shortcut too, unless their grants would then wait for the process's other shares.
     if (own === undefined && !this.intake.openShares.every((share) => shortcut?.shares.includes(share)))
       return undefined;
+    // Nor do they while they queue. Every edit then takes a turn, and the frames of all those would fill the leader's lane and keep the queue.
+    if (own === undefined && this.#areOtherKeysCrowded) return undefined;
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 

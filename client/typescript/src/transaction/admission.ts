@@ -128,8 +128,7 @@ export class Admission {
     this.#limiter.onBack(sentMs, performance.now(), this.#load);
   }
 
-  onDenied(sentMs: number, isRival: boolean): void {
-    if (isRival && this.hasBacklog) this.#limiter.onLossInBacklog();
+  onDenied(sentMs: number): void {
     this.#limiter.onDenied(sentMs, performance.now(), this.#load);
   }
 

@@ -7,10 +7,6 @@ const MINIMUM = 0.9;
 const GROWTH_PER_INTERVAL = 1 / 32;
 /** Calls that await turns take up no more of the limit. The rest is for new work, which may not need their keys. */
 const MOST_FOR_TURNS = 0.75;
-/** More losses than one in so many are worth a shorter queue. */
-const VERDICTS_PER_LOSS = 12;
-/** So much queueing is always allowed, or batches would shrink and threads go idle. */
-const LEAST_QUEUEING_MS = TUNING.queueingMs / 8;
 /** What a gateway has asked for is doubled whenever it has not asked again for so long. */
 const EASE_MS = 500;
 
@@ -32,10 +28,8 @@ export class Limiter {
   /** Attempts sent before then say nothing new. So a stall makes one slow interval, however many it held up. */
   #slowAtMs = -Infinity;
   #lastIntervalWasSlow = false;
-  /** How long attempts may queue at present. */
-  #queueingMs: number = TUNING.queueingMs;
   #heldBack = { to: Infinity, atMs: 0 };
-  #interval: { startMs: number; samples: number; slowSamples: number; totalMs: number; losses: number } | undefined;
+  #interval: { startMs: number; samples: number; slowSamples: number; totalMs: number } | undefined;
 
   constructor(private readonly rate: RecentRate) {}
 
@@ -82,16 +76,12 @@ export class Limiter {
       this.#interval = undefined;
       return;
     }
-    const interval = (this.#interval ??= { startMs: nowMs, samples: 0, slowSamples: 0, totalMs: 0, losses: 0 });
+    const interval = (this.#interval ??= { startMs: nowMs, samples: 0, slowSamples: 0, totalMs: 0 });
     interval.samples++;
     interval.totalMs += nowMs - sentMs;
     if (isSlow) interval.slowSamples++;
     if (nowMs - interval.startMs < TUNING.queueingMs) return;
     this.#interval = undefined;
-    this.#queueingMs =
-      interval.losses > interval.samples / VERDICTS_PER_LOSS
-        ? Math.max(LEAST_QUEUEING_MS, (this.#queueingMs * 3) / 4)
-        : Math.min(TUNING.queueingMs, (this.#queueingMs * 9) / 8);
     this.#endInterval(interval.slowSamples > interval.samples / 2, interval.totalMs / interval.samples, nowMs, load);
   }
 
@@ -100,13 +90,8 @@ export class Limiter {
     if (nowMs - sentMs > this.#allowedMs) this.onBack(sentMs, nowMs, load);
   }
 
-  /** A process with a backlog of its own needs no queue in the cluster, and each loser costs several commits' work. */
-  onLossInBacklog(): void {
-    if (this.#interval) this.#interval.losses++;
-  }
-
   get #allowedMs(): number {
-    return 2 * (this.#idleMs ?? TUNING.slowSpellMs) + this.#queueingMs;
+    return 2 * (this.#idleMs ?? TUNING.slowSpellMs) + TUNING.queueingMs;
   }
 
   #endInterval(wasSlow: boolean, meanMs: number, nowMs: number, { awaitingTurns }: Load): void {

@@ -45,6 +45,7 @@ export class Turn {
   /** The hot key that the request is for, and how many hints had come when it was sent. */
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
+  #askedAtMs = 0;
   #hasTriedWithout = false;
   #ticksWaited = 0;
 
@@ -106,6 +107,7 @@ export class Turn {
     this.wasEverGranted = true;
     this.rank = rank;
     this.#limitMs = limitMicros / 1000;
+    if (this.#way) this.calls.shortcuts.onWaited(this.#way, performance.now() - this.#askedAtMs);
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
     this.hurryViewIfHeldBack();
@@ -222,6 +224,7 @@ export class Turn {
   #send(): void {
     this.state = 'asked';
     this.#ticksWaited = 0;
+    this.#askedAtMs = performance.now();
     const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
     const terms = { rank: this.rank, longMicros, label: this.label, claims: this.#claims };
     this.calls.shortcuts.ask({ kind: 'askTurn', ...this.#nextRequest(), ...terms }, this.#way);

@@ -7,6 +7,7 @@ import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
@@ -481,6 +482,35 @@ class ShortcutTest extends ClientStory {
         rewriteSlot("?");
 
         assertThat(submitted().rank()).isZero();
+    }
+
+    @Test
+    void theSharesOtherKeysKeepOffTheShortcutForAsLongAsTheirTurnsWaitLong() {
+        gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
+        loop.passMillis(300);
+
+        editByATurn(leader, 5);
+        editByATurn(leader, 150);
+        editByATurn(gateway, 150);
+        rewriteSlot("!");
+        askedOf(leader);
+        editByATurn(gateway, 5);
+        editByATurn(leader, 5);
+    }
+
+    /** Loses on a key that is not hot, and waits so long for a turn, which it must ask for by this way. */
+    private void editByATurn(ScriptedGateway way, long waitMillis) {
+        long time = client.snapshot().time() + 1;
+        String key = "entry" + time;
+        var call = client.runAsync(tx -> write(tx, "yard", key, read(tx, "yard", key) + "!"));
+        Attempt lost = submitted();
+        gateway.send(new ToProcess.Denied(
+                lost.id(), lost.number(), 7, new Denial(Denial.Reason.BLOCKED, YARD, Key.of(key))));
+        ToGateway.AskTurn ask = askedOf(way);
+        loop.passMillis(waitMillis);
+        way.send(grantOf(ask));
+        commit(way.take(ToGateway.Submit.class).attempt(), time);
+        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test

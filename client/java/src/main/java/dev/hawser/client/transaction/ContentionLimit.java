@@ -11,6 +11,9 @@ import dev.hawser.kernel.runtime.RecentRate;
  * because its link is long. See {@code journal/decisions/client/one-log-moves.md}.
  */
 final class ContentionLimit {
+    /** Fewer losses than one in so many cost the leader less than a lower limit would leave it idle. */
+    private static final int VERDICTS_PER_LOSS = 12;
+
     private final RecentRate rate;
     private final int least;
     private final int most;
@@ -44,7 +47,7 @@ final class ContentionLimit {
         if (++verdicts < Math.max(least, used)) {
             return;
         }
-        boolean isContended = losses > verdicts / Limiter.VERDICTS_PER_LOSS && inFlight >= least / 2;
+        boolean isContended = losses > verdicts / VERDICTS_PER_LOSS && inFlight >= least / 2;
         int next = isContended ? used - used / 16 : limit + 1 + limit / 32;
         int minimum = Math.max(least, rate.servedIn(quickestMicros + quickestMicros / 2));
         limit = Math.min(Math.max(next, minimum), most);

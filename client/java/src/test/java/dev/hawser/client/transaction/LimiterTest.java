@@ -15,7 +15,6 @@ class LimiterTest {
     private final RecentRate rate = new RecentRate(ClientTuning.DEFAULT.slowSpellMicros(), nowMicros);
     private final Limiter limiter = new Limiter(ClientTuning.DEFAULT, rate);
     private int awaitingTurns;
-    private int oneLosesIn = Integer.MAX_VALUE;
 
     @BeforeEach
     void runAtEase() {
@@ -58,21 +57,6 @@ class LimiterTest {
     }
 
     @Test
-    void aProcessWithABacklogAllowsLessDelayForAsLongAsManyOfItsAttemptsLose() {
-        oneLosesIn = 30;
-        comeBack(500, 2, attempt -> 100);
-        assertThat(limiter.hasRoom(50, 0)).isTrue();
-
-        oneLosesIn = 5;
-        comeBack(500, 2, attempt -> 100);
-        assertThat(limiter.hasRoom(20, 0)).isFalse();
-
-        oneLosesIn = 30;
-        comeBack(500, 4, attempt -> 100);
-        assertThat(limiter.hasRoom(50, 0)).isTrue();
-    }
-
-    @Test
     void rerunsThatOvertakeABacklogDoNotHideIt() {
         for (int call = 0; call < 750; call++) {
             nowMicros += Micros.ofMillis(2);
@@ -94,9 +78,6 @@ class LimiterTest {
             nowMicros += Micros.ofSeconds(1) / perSecond;
             rate.advance(nowMicros);
             rate.onServed();
-            if ((attempt + 1) % oneLosesIn == 0) {
-                limiter.onLossInBacklog();
-            }
             limiter.onBack(nowMicros - Micros.ofMillis(tookMillis.applyAsInt(attempt)), nowMicros, awaitingTurns);
         }
     }
