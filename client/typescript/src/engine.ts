@@ -243,8 +243,9 @@ export class Engine implements ConnectionListener, ShortcutListener {
       this.#endConnecting?.(errorFor(problem));
   }
 
-  #onDeleted({ shares }: Incoming<'deleted'>): void {
+  #onDeleted({ shares, through }: Incoming<'deleted'>): void {
     for (const callback of this.beforeDeletion) callback();
+    this.views.beforeDeletion(shares, through);
     for (const id of shares) {
       const share = this.views.identityOf(id);
       if (share) this.openings.onDeleted(share);

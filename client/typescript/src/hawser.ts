@@ -32,9 +32,7 @@ import type { CallObserver } from './transaction/call-options.js';
 import type { TransactionOptions } from './transaction/call-options.js';
 import { requireOutsideBody } from './transaction/running-body.js';
 import type { Transaction } from './transaction/transaction.js';
-import type { ShareCopy } from './view/share-copy.js';
 import type { Hold } from './view/openings.js';
-import { copyBefore } from './view/changes.js';
 import type { Changes } from './view/snapshot.js';
 import type { Snapshot } from './view/snapshot.js';
 import type { ReadContext } from './view/read-context.js';
@@ -42,6 +40,7 @@ import type { Unsubscribe } from './watch/listeners.js';
 import { LiveQueries } from './watch/live-queries.js';
 import { LiveQuery, type QueryResult } from './watch/live-query.js';
 import { PendingView } from './watch/pending-view.js';
+import { Watcher } from './watch/watcher.js';
 import { parseId, type TransactionId } from './wire/id.js';
 import type { Question } from './wire/to-gateway.js';
 
@@ -398,8 +397,8 @@ export class Hawser extends Handle {
   }
 
   /**
-   * Calls the watcher after each change to an open share from now on. One call may stand for several commits, never for
-   * part of one. What it throws is logged to the console, and it stays subscribed. It is also called when a share becomes
+   * Calls the watcher with all objects as added, and then after each change to an open share. One call may stand for several commits,
+   * never for part of one. What it throws is logged to the console, and it stays subscribed. It is also called when a share becomes
    * unavailable or is deleted. When an unavailable one is back, its changes are those since the watcher last saw it.
    * A share that has been opened, also again after a close, comes with all its objects as added.
    */
@@ -414,32 +413,15 @@ export class Hawser extends Handle {
 
   /** @internal It suits a watcher that keeps no copy of its own. */
   watchWithoutKeepingRanges(watcher: (snapshot: Snapshot, changes: Changes) => void): Unsubscribe {
-    let seen = this.snapshot();
-    let lastSeen = new Map<string, ShareCopy>();
-    const tell = (after: Snapshot) => {
-      const changes = { before: seen, after, lastSeen, deletedShares: seen.sharesDeletedBy(after) };
-      if (this.state === 'closed') return;
-      if (!after.hasChangedSince(seen) && changes.deletedShares.length === 0) return;
-      seen = after;
-      lastSeen = new Map();
-      for (const share of seen.unavailableShares) {
-        const copy = copyBefore(changes, share);
-        if (copy) lastSeen.set(share, copy);
-      }
-      watcher(seen, changes);
-    };
-    // The snapshot from just before a deletion is given first, as later ones no longer have that share's last commits.
-    let beforeDeletion: Snapshot | undefined;
-    const keep = () => void (beforeDeletion ??= this.snapshot());
-    this.#engine.beforeDeletion.add(keep);
-    const unsubscribe = this.#engine.viewListeners.add(() => {
-      const earlier = beforeDeletion;
-      beforeDeletion = undefined;
-      if (earlier) this.#engine.viewListeners.notify();
-      tell(earlier?.withoutSharesClosedBy(this.snapshot()) ?? this.snapshot());
-    });
+    requireOutsideBody('A body cannot start a watcher, as it may run again.');
+    const { views, viewListeners, beforeDeletion } = this.#engine;
+    const served = new Watcher(views, watcher, () => beforeDeletion.has(keep) && this.state !== 'closed');
+    const keep = () => served.keepLatest();
+    beforeDeletion.add(keep);
+    const unsubscribe = viewListeners.add(() => served.run());
+    viewListeners.notify();
     return () => {
-      this.#engine.beforeDeletion.delete(keep);
+      beforeDeletion.delete(keep);
       unsubscribe();
     };
   }

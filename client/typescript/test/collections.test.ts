@@ -204,7 +204,7 @@ test('a guard for null holds for a null that Java has stored', async () => {
 
   await hawser.transact((tx) => (lift(tx), lift(tx)));
 
-  expect(boxes.get(hawser.snapshot(), 'a')).toEqual({ status: 'lifted', seals: null });
+  expect(structuredClone(boxes.get(hawser.snapshot(), 'a'))).toEqual({ status: 'lifted', seals: null });
 });
 
 test('a guard on a nested record or list holds whether or not a null is stored in it', async () => {

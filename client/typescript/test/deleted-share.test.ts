@@ -3,6 +3,7 @@ import { follow, NoSuchShareError, type Ref, ShareDeletedError } from '../src/in
 import { fingerprintOf } from '../src/wire/attempt.js';
 import { useCluster } from './support/cluster.js';
 import { putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+import { watchFromNow } from './support/watch.js';
 
 const [YARD, SHIP, NEXT_SHIP] = [1, 2, 3];
 const SHARE_DELETED = 13;
@@ -43,7 +44,7 @@ describe('on a real cluster', () => {
 test('a watcher gets the last commit before the news, though both came in one packet', async () => {
   const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
   const heard: string[] = [];
-  hawser.watch((_, changes) => heard.push(...ship.changedKeys(changes), ...changes.deletedShares!));
+  watchFromNow(hawser, (_, changes) => heard.push(...ship.changedKeys(changes), ...changes.deletedShares!));
 
   await gateway.entry(SHIP, 150, putSlot('last', 'box'));
   await gateway.endFrameAndDelete(200, SHIP);
@@ -58,8 +59,8 @@ test('a watcher gets the last commit before the news, though both came in one pa
 test('the snapshot from before a deletion lacks a share that another watcher has just closed', async () => {
   const { gateway, hawser, shares } = await ScriptedGateway.start();
   const heard: string[] = [];
-  hawser.watch(() => shares[0]!.close());
-  hawser.watch((snapshot) => heard.push(...snapshot.shares));
+  watchFromNow(hawser, () => shares[0]!.close());
+  watchFromNow(hawser, (snapshot) => heard.push(...snapshot.shares));
 
   await gateway.entry(SHIP, 150, putSlot('last', 'box'));
   await gateway.endFrameAndDelete(200, SHIP);

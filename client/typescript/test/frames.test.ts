@@ -3,6 +3,7 @@ import { expect, onTestFinished, test, vi } from 'vitest';
 import { InDoubtError } from '../src/index.js';
 import { ShareCopy } from '../src/view/share-copy.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+import { watchFromNow } from './support/watch.js';
 
 test('a frame is shown whole, and earlier snapshots stay as they were', async () => {
   const { gateway, hawser, yard, ship } = await ScriptedGateway.start();
@@ -55,7 +56,7 @@ test('a watcher gets old and new values, of a collection that it finds in its sn
   await gateway.entry(1, 150, putSlot('gone', 'x'), putSlot('kept', 'y'), putSlot('rewritten', 'old'));
   await gateway.endFrame(200);
   const told: unknown[] = [];
-  hawser.watch((snapshot, changes) => told.push(...snapshot.share('yard').map('slots').changes(changes)));
+  watchFromNow(hawser, (snapshot, changes) => told.push(...snapshot.share('yard').map('slots').changes(changes)));
 
   await gateway.freshCopy(1, putSlot('kept', 'y'), putSlot('new', 'z'), putSlot('rewritten', 'new'));
   await gateway.endFrame(300);
@@ -72,7 +73,7 @@ test('what a watcher throws is logged, and is no uncaught exception', async () =
   const logged = vi.spyOn(console, 'error').mockImplementation(() => {});
   onTestFinished(() => logged.mockRestore());
   const failure = new Error('as scripted');
-  hawser.watch(() => {
+  watchFromNow(hawser, () => {
     throw failure;
   });
 
@@ -122,7 +123,7 @@ test('a slow watcher is told once of all the frames that came while it ran, thou
   const [now, times] = [performance.now.bind(performance), [] as number[]];
   const clock = vi.spyOn(performance, 'now').mockImplementation(() => now() + 100 * times.length);
   onTestFinished(() => clock.mockRestore());
-  hawser.watch(({ time }) => times.push(time));
+  watchFromNow(hawser, ({ time }) => times.push(time));
 
   for (const time of [200, 300, 400, 500]) {
     await gateway.entry(1, time, putSlot('a', `${time}`));
@@ -138,7 +139,7 @@ test('a watcher hears nothing of a share once it is closed', async () => {
   const changed: string[][] = [];
   await gateway.entry(1, 150, putSlot('a', 'x'));
   await gateway.endFrame(200);
-  hawser.watch((_, changes) => changed.push(yard.changedKeys(changes)));
+  watchFromNow(hawser, (_, changes) => changed.push(yard.changedKeys(changes)));
 
   shares[0]!.close();
   await gateway.endFrame(300);
@@ -152,8 +153,8 @@ test('a watcher hears nothing of a share once it is closed', async () => {
 test('a watcher is not called once the connection is closed', async () => {
   const { gateway, hawser } = await ScriptedGateway.start();
   const watcher = vi.fn();
-  hawser.watch(() => hawser.close());
-  hawser.watch(watcher);
+  watchFromNow(hawser, () => hawser.close());
+  watchFromNow(hawser, watcher);
 
   await gateway.entry(1, 150, putSlot('a', 'x'));
   await gateway.endFrame(200);
@@ -166,7 +167,7 @@ test('a fresh copy replaces all that was held, and watchers learn what differs',
   await gateway.entry(1, 150, putSlot('gone', 'x'), putSlot('kept', 'y'));
   await gateway.endFrame(200);
   const changed: string[][] = [];
-  hawser.watch((_, changes) => changed.push(yard.changedKeys(changes)));
+  watchFromNow(hawser, (_, changes) => changed.push(yard.changedKeys(changes)));
 
   await gateway.freshCopy(1, putSlot('kept', 'y'), putSlot('new', 'z'));
   await gateway.endFrame(300);

@@ -4,6 +4,7 @@ import { Writer } from '../src/kernel/writer.js';
 import { writeId } from '../src/wire/id.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway, SOME_ID } from './support/scripted-gateway.js';
+import { watchFromNow } from './support/watch.js';
 
 const [YARD, SHIP] = [1, 2];
 const REOPEN = 2;
@@ -70,7 +71,7 @@ test('a component that mounts meanwhile gets a handle on it at once, which keeps
 test('it comes back by what has changed, and a watcher hears of both', async () => {
   const { gateway, hawser, ship, loseShip, askShipBack } = await start();
   const heard: unknown[] = [];
-  hawser.watch((snapshot, changes) => heard.push([snapshot.unavailableShares, ship.changedKeys(changes)]));
+  watchFromNow(hawser, (snapshot, changes) => heard.push([snapshot.unavailableShares, ship.changedKeys(changes)]));
   await loseShip();
 
   await askShipBack();

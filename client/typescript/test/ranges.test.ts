@@ -211,7 +211,7 @@ test.for([true, false])('a copy that is arriving drops no range if a watcher com
   await gateway.entry(3, 450, putSlot('a', 'empty'), putSlot('c', 'box'));
   await gateway.endFrame(500);
 
-  expect(changed).toEqual(watches ? ['a', 'c'] : []);
+  expect(changed).toEqual(watches ? ['a', 'b', 'a', 'c'] : []);
   expect(['a', 'b', 'c'].map((slot) => resultOrError(() => slots.get(hawser.snapshot(), slot)))).toEqual([
     watches ? 'empty' : 'RangeNotOpenError',
     'other',

@@ -3,6 +3,7 @@ import { type ConnectOptions, Hawser, type Outcome } from '../src/index.js';
 import { Writer } from '../src/kernel/writer.js';
 import { pass, ScriptedServer, type SentOf, wire } from './support/scripted-cluster.js';
 import { putSlot } from './support/scripted-gateway.js';
+import { watchFromNow } from './support/watch.js';
 
 const [YARD, BERTH] = [1, 2];
 const [UNAUTHENTICATED, OVERLOADED, UNAVAILABLE] = [3, 7, 8];
@@ -351,7 +352,7 @@ describe('the view', () => {
   test('is the lowest of its sources', async () => {
     const { hawser, gateway, leader, time, counts } = await hotYard();
     const watched: number[] = [];
-    hawser.watch((snapshot) => watched.push(snapshot.time));
+    watchFromNow(hawser, (snapshot) => watched.push(snapshot.time));
     await gateway.say(berthThrough(110, 102, 108));
     expect(time()).toBe(100);
 

@@ -171,6 +171,20 @@ test('a blind put does not turn an instant back into the text that it was at its
   expect(stored).toEqual(new Instant(0, 0));
 });
 
+// journal/bugs/typescript-turns-a-java-set-into-a-list.md
+test.for<[string, string, unknown, unknown]>([
+  ['set', 'a', new Set(['x']), ['y']],
+  ['set', 'b', new Set(['x']), ['y']],
+  ['list', 'a', ['x'], new Set(['y'])],
+  ['list', 'b', ['x'], new Set(['y'])],
+])('a blind put is refused if a %s has arrived since its snapshot: key %s', async ([kind, key, arrived, tags]) => {
+  const { failure } = await race(`arrived-${kind}-${key}`, light, { tags: arrived }, (tx, boxes) =>
+    boxes.withShape({ kg: 'number?', tags: ['string'] }).put(tx, key, { tags: tags as string[] }),
+  );
+
+  expect(String(failure)).toContain(`has a ${kind}`);
+});
+
 test("a connection, a share, its collections and a snapshot work inside Vue's refs", async () => {
   const hawser = await cluster.connect();
   const share = await hawser.create('vue');
@@ -328,7 +342,9 @@ describe('with a shape', () => {
   test('a number that could be either of two stored decimals is refused', () => {
     const { local, calls } = calling({ a: { fee: new Decimal('5.0') }, b: { fee: new Decimal('5.00') } });
 
-    expect(() => local.run((tx) => calls.put(tx, 'a', { ...calls.require(tx, 'b') }))).toThrow('could be the stored');
+    expect(() => local.run((tx) => calls.put(tx, 'a', structuredClone(calls.require(tx, 'b'))))).toThrow(
+      'could be the stored',
+    );
   });
 
   test('a guard on a widened number holds', async () => {
@@ -344,7 +360,7 @@ describe('with a shape', () => {
 
     await hawser.transact((tx) => calls.update(tx, 'a', { set: { note: 'paid' }, onlyIf: { fee: 12.5 } }));
 
-    expect(calls.get(hawser.snapshot(), 'a')).toEqual({ fee: 12.5, note: 'paid' });
+    expect(structuredClone(calls.get(hawser.snapshot(), 'a'))).toEqual({ fee: 12.5, note: 'paid' });
   });
 
   test('a value that does not fit is refused, when it is read and when it is written', () => {

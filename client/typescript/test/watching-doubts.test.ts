@@ -1,5 +1,6 @@
 import { expect, test } from 'vitest';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
+import { watchFromNow } from './support/watch.js';
 
 const YARD = 1;
 
@@ -9,7 +10,7 @@ async function watchADoubtBegin() {
   await gateway.entry(YARD, 150, putSlot('a', 'box'));
   await gateway.endFrame(200);
   const told: unknown[] = [];
-  hawser.watch((_, changes) => told.push(...yard.changes(changes)));
+  watchFromNow(hawser, (_, changes) => told.push(...yard.changes(changes)));
   await gateway.entry(YARD, 250, doubtOn('a'));
   await gateway.endFrame(300);
   return { gateway, hawser, yard, told };
@@ -49,7 +50,7 @@ test('a share that is opened during a doubt comes without the old value', async 
   const { gateway, hawser, shares, ship } = await ScriptedGateway.start();
   shares[1]!.close();
   const told: unknown[] = [];
-  hawser.watch((_, changes) => told.push(ship.changedIn(changes), ...ship.changes(changes)));
+  watchFromNow(hawser, (_, changes) => told.push(ship.changedIn(changes), ...ship.changes(changes)));
 
   const opening = hawser.open('ship');
   await gateway.opened(2, 2);

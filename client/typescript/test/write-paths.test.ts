@@ -138,7 +138,7 @@ test('a blind put under a key that its body draws commits in a share that is not
 
   await writer.transact((tx) => shaped.put(tx, `new ${++drawn}`, SPREAD));
 
-  expect(await owner.fetch((now) => calls.get(now, `new ${drawn}`))).toMatchObject({ fee: NEWER.fee });
+  expect(await owner.fetch((now) => calls.get(now, `new ${drawn}`))).toMatchObject({ fee: new Decimal('12.5') });
 });
 
 test('each of two guards on one field counts', async () => {

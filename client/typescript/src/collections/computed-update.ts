@@ -4,9 +4,11 @@ import { patched, readFields, writeFields } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey } from '../values/collection-keys.js';
+import { compareNumbers, decimalOf } from '../values/numbers.js';
 import { PLAIN_FIELD } from '../values/objects.js';
 import { type Layout, layoutOfField } from '../values/shape.js';
-import { decimalOf, decodeValue, encodeValue, isWidened, Tag } from '../values/values.js';
+import type { Decimal } from '../values/types.js';
+import { decodeValue, encodeValue, isWidened, Tag } from '../values/values.js';
 import { guardUpdate } from './update-guard.js';
 
 /** Names the object in an error of an update's arithmetic or types. */
@@ -101,7 +103,9 @@ export class ComputedUpdate {
     if (!result) return writer.failGuard(key);
     const written = fieldsWritten(result);
     for (const name of this.#widenedIn(stored).filter((name) => written.has(name))) {
-      written.set(name, encodeValue(decimalOf(fromQuantity(result.written.get(name)!) as number | bigint)));
+      const before = decodeValue(readFields(stored).get(name)!) as Decimal;
+      const after = decimalOf(fromQuantity(result.written.get(name)!) as number | bigint);
+      written.set(name, encodeValue(compareNumbers(before, after) === 0 ? before : after));
     }
     const object = writeFields(new Map([...written, ...readFields(this.patch)]));
     if (result.returned.size === 0) return writer.write({ kind: 'patchIfPresent', key, object });

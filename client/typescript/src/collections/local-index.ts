@@ -3,7 +3,7 @@ import { Handle } from '../handle.js';
 import { keyOfBytes } from '../kernel/keys.js';
 import type { Entry } from '../kernel/tree.js';
 import { markingAll } from '../values/marks.js';
-import { Decimal } from '../values/types.js';
+import { isNumeric, normalFormOf } from '../values/numbers.js';
 import { encodeContent, isNull, isRecord } from '../values/values.js';
 import type { ReadContext } from '../view/read-context.js';
 import { Projection, type Source } from './projection.js';
@@ -104,9 +104,9 @@ export class Index<A, K, V> extends Handle {
 
 const contentOf = (attribute: unknown): string => keyOfBytes(encodeContent(byValue(attribute)));
 
-/** Gives each decimal the form that all numbers of its value have. */
+/** Gives each number the form that all numbers of its value have. */
 function byValue(value: unknown): unknown {
-  if (value instanceof Decimal) return numberOf(value);
+  if (isNumeric(value)) return normalFormOf(value);
   if (Array.isArray(value)) return value.map(byValue);
   if (value instanceof Set) return new Set([...value].map(byValue));
   if (value instanceof Map) return new Map([...value].map(([key, part]) => [byValue(key), byValue(part)]));
@@ -114,21 +114,4 @@ function byValue(value: unknown): unknown {
   const copy = { ...value };
   for (const [name, part] of Object.entries(value)) Object.defineProperty(copy, name, { value: byValue(part) });
   return copy;
-}
-
-function numberOf(decimal: Decimal): unknown {
-  const [, whole = '', fraction = '', exponent = '0'] = /^(-?\d+)\.?(\d*)(?:E(.*))?$/i.exec(decimal.text) ?? [];
-  const all = whole + fraction;
-  const digits = all.replace(/(?<!0)0+$/, '');
-  if (!/[1-9]/.test(digits)) return 0;
-  const power = Number(exponent) - fraction.length + all.length - digits.length;
-  if (power >= 0 && power < 19) {
-    const integer = BigInt(digits) * 10n ** BigInt(power);
-    if (BigInt.asIntN(64, integer) === integer) return integer;
-  }
-  try {
-    return decimal.valueOf();
-  } catch {
-    return new Decimal(`${digits}E${power}`);
-  }
 }

@@ -2,6 +2,7 @@ import type { MappingError } from '../errors.js';
 import { Handle } from '../handle.js';
 import type { Entry } from '../kernel/tree.js';
 import { markingAll } from '../values/marks.js';
+import { compareNumbers, normalFormOf, type Numeric } from '../values/numbers.js';
 import { Decimal, Duration, Instant, Uuid } from '../values/types.js';
 import type { ReadContext } from '../view/read-context.js';
 import { requireSlice } from './collection.js';
@@ -33,7 +34,7 @@ export interface TableRow<K, V> {
   readonly value: V;
 }
 
-type Part = string | number | bigint | undefined;
+type Part = string | Numeric | undefined;
 
 interface Row<K, V> extends Entry {
   /** The index of its map. */
@@ -175,7 +176,7 @@ function partOf(given: unknown): Part {
   if (given instanceof Date) return BigInt(given.getTime()) * 1_000_000n;
   if (given instanceof Instant || given instanceof Duration)
     return BigInt(given.seconds) * 1_000_000_000n + BigInt(given.nanos);
-  if (given instanceof Decimal) return Number(given.text);
+  if (given instanceof Decimal) return normalFormOf(given);
   if (given instanceof Uuid) return given.text;
   throw new TypeError(`A table cannot sort by the ${typeof given} ${String(given)}.`);
 }
@@ -191,5 +192,7 @@ function compareRows<K, V>(a: Row<K, V>, b: Row<K, V>): number {
 const rankOf = (part: Part): number => (part === undefined ? 2 : typeof part === 'string' ? 1 : 0);
 
 function compareParts(a: Part, b: Part): number {
-  return rankOf(a) - rankOf(b) || (a! < b! ? -1 : a! > b! ? 1 : 0);
+  if (a === b) return 0;
+  if (typeof a === 'string' && typeof b === 'string') return a < b ? -1 : 1;
+  return rankOf(a) - rankOf(b) || compareNumbers(a as Numeric, b as Numeric);
 }

@@ -8,8 +8,8 @@ import type { Glimpses } from '../remote/glimpses.js';
 import { describeKey } from '../values/collection-keys.js';
 import { valueIn } from '../values/objects.js';
 import { walk } from '../values/parts.js';
-import { JSON_FORMS, typesOf } from '../values/typed-parts.js';
-import { isStoredForm, KINDS, type Position, Tag, topOf } from '../values/values.js';
+import { JSON_FORMS, spellsTime, typesOf } from '../values/typed-parts.js';
+import { describeTag, isStoredForm, KINDS, type Position, SOME_DECIMAL, Tag, topOf } from '../values/values.js';
 import type { Guard, Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
 import { refusalAt, type Site } from './site.js';
@@ -26,7 +26,8 @@ interface Sample {
 
 /**
  * Keeps the stored types that JavaScript's values do not show. A number stays a decimal, and a null stays stored, in a field where the run
- * has met one. And without a shape, text may not take the place of a value that JSON would have turned into text.
+ * has met one. A list, a set and a map may not take each other's place. And without a shape, text may not take the place of a value that
+ * JSON would have turned into text.
  */
 export class Edits {
   /** Stored values are taken apart only when that is needed, which it never is in a run that writes nothing. */
@@ -37,6 +38,8 @@ export class Edits {
   #formsMet = 0;
   /** For each label, the tags that JSON cannot hold, each with a site that has it. */
   readonly #typedTags = new Map<string, Map<number, Site>>();
+  /** For each place in a collection's values, the tags that decide what may be written there. Lists, sets and maps also go by their labels. */
+  readonly #tagsByPlace = new Map<string, Map<number, Site>>();
   /** Whether it must see what it replaces even if it writes no value, as it computes a field or may remove unknown ones. */
   #mustSee = false;
   #isAsExpected = true;
@@ -127,7 +130,14 @@ export class Edits {
   /** Returns the stored forms that the run has met in fields like this one. */
   formsAt(site: Site, at: Position, isOverwriting: boolean): Iterable<Key> {
     this.#examine();
-    return (isOverwriting ? this.#formsForNewValues : this.#forms).get(labelOf(site, at)) ?? [];
+    const forms = (isOverwriting ? this.#formsForNewValues : this.#forms).get(labelOf(site, at)) ?? [];
+    return this.#holdsFloats(site, at) ? [...forms].filter((form) => !form.startsWith(SOME_DECIMAL)) : forms;
+  }
+
+  /** Another collection's decimals lend no type to such a field. */
+  #holdsFloats(site: Site, at: Position): boolean {
+    const tags = this.#forms.size > 0 ? this.#tagsByPlace.get(placeOf(site, at)) : undefined;
+    return tags !== undefined && tags.has(Tag.float) && !tags.has(Tag.decimal);
   }
 
   /** Takes an encoded value that must keep the stored types. */
@@ -144,26 +154,55 @@ export class Edits {
   #check(): void {
     if (this.#values.length === 0) return;
     this.#examine();
-    if (this.#typedTags.size > 0) for (const [site, value] of this.#values) this.#requireSameKinds(site, value);
+    for (const [site, value] of this.#values) {
+      if (this.#typedTags.size === 0 && this.#tagsByPlace.size === 0 && site.layout) continue;
+      walk(value, topOf(site.layout), (part, at) => {
+        this.#requireNotNarrowed(site, part[0]!, at);
+        if (isCheckedCollection(part[0]!, at)) this.#requireSameCollection(site, part[0]!, at);
+        if (!site.layout && spellsTime(part)) this.#requireText(site, at);
+      });
+    }
   }
 
-  #requireSameKinds(site: Site, value: Uint8Array): void {
-    walk(value, topOf(site.layout), ([tag], at) => {
-      for (const [stored, from] of this.#typedTags.get(labelOf(site, at)) ?? []) {
-        // Java reads no float as a decimal, and an integer would drop the scale of one that was read as a number.
-        const isNarrowed =
-          stored === Tag.decimal &&
-          (at.layout ? KINDS[tag!] === 'number' && this.#forms.has(labelOf(site, at)) : tag === Tag.float);
-        if (!isNarrowed && (at.layout || JSON_FORMS.get(stored) !== tag)) continue;
-        // The value that was met may not have counted as read. The refusal rests on it, and so the cluster must confirm it.
-        if (from.reader.base.ranges.has(from.key)) from.reader.dependOn(from.key);
-        throw refusalAt(
-          site,
-          `It has ${KINDS[tag!]} at '${textOfKey(at.path)}', where ${from.reader.base.name}:${describeKey(from.key)} has ${KINDS[stored]}. ` +
-            'Keep the type, as structuredClone does and JSON does not. To change it, use overwrite or declare a shape.',
-        );
-      }
-    });
+  #requireNotNarrowed(site: Site, tag: number, at: Position): void {
+    for (const [stored, from] of this.#typedTags.get(labelOf(site, at)) ?? []) {
+      // Java reads no float as a decimal, and an integer would drop the scale of one that was read as a number.
+      const isNarrowed =
+        stored === Tag.decimal &&
+        (at.layout
+          ? KINDS[tag] === 'number' && this.#forms.has(labelOf(site, at)) && !this.#holdsFloats(site, at)
+          : tag === Tag.float);
+      if (!isNarrowed && (at.layout || JSON_FORMS.get(stored) !== tag)) continue;
+      throw changedType(
+        site,
+        at,
+        tag,
+        [stored, from],
+        'Keep the type, as structuredClone does and JSON does not. To change it, use overwrite or declare a shape.',
+      );
+    }
+  }
+
+  #requireSameCollection(site: Site, tag: number, at: Position): void {
+    const met = this.#tagsByPlace.get(placeOf(site, at)) ?? this.#tagsByPlace.get(nestedLabelOf(site, at));
+    const other = met?.has(tag) === false && [...met].find(([stored]) => KINDS[stored] === 'collection');
+    if (!other) return;
+    throw changedType(
+      site,
+      at,
+      tag,
+      other,
+      "Write an array for a list, a Set for a set and a Map for a map, and declare that type beside the shape. To change it, use overwrite or the shape 'any'.",
+    );
+  }
+
+  #requireText(site: Site, at: Position): void {
+    if (this.#tagsByPlace.get(placeOf(site, at))?.has(Tag.string)) return;
+    throw refusalAt(
+      site,
+      `It has text that spells a time, as JSON makes of one, and nothing shows what '${site.collection}' holds. ` +
+        "Write an Instant, a Date or a Duration. If you mean text, declare that, as in .withShape('string').",
+    );
   }
 
   #examine(): void {
@@ -173,15 +212,45 @@ export class Edits {
         if (isStoredForm(part, at.layout) && (meeting !== 'sample' || tag === Tag.decimal)) {
           this.#formsMet++;
           for (const forms of meeting === 'overwritten' ? [this.#forms] : [this.#forms, this.#formsForNewValues])
-            entryOf(forms, labelOf(site, at), () => new Set()).add(keyOfBytes(part));
+            entryOf(forms, labelOf(site, at), () => new Set()).add(
+              meeting === 'sample' ? SOME_DECIMAL : keyOfBytes(part),
+            );
         }
         if (at.layout ? tag === Tag.decimal : JSON_FORMS.has(tag))
           entryOf(this.#typedTags, labelOf(site, at), () => new Map()).set(tag, site);
+        if (meeting !== 'overwritten') this.#notePlaceOf(tag, site, at);
       });
     }
     this.#unexamined = [];
   }
+
+  #notePlaceOf(tag: number, site: Site, at: Position): void {
+    const note = (place: string) => entryOf(this.#tagsByPlace, place, () => new Map()).set(tag, site);
+    if (isCheckedCollection(tag, at)) note(nestedLabelOf(site, at));
+    else if (tag !== Tag.float && tag !== Tag.decimal && (tag !== Tag.string || site.layout)) return;
+    if (tag === Tag.float && this.#forms.has(labelOf(site, at))) this.#formsMet++;
+    note(placeOf(site, at));
+  }
 }
+
+function changedType(site: Site, at: Position, tag: number, [stored, from]: [number, Site], advice: string): Error {
+  // The value that was met may not have counted as read. The refusal rests on it, and so the cluster must confirm it.
+  if (from.reader.base.ranges.has(from.key)) from.reader.dependOn(from.key);
+  const other = `${from.reader.base.name}:${describeKey(from.key)}`;
+  return refusalAt(
+    site,
+    `It has ${describeTag(tag)} at '${textOfKey(at.path)}', where ${other} has ${describeTag(stored)}. ${advice}`,
+  );
+}
+
+const isCheckedCollection = (tag: number, { layout }: Position): boolean =>
+  KINDS[tag] === 'collection' && layout?.kind !== 'any';
+
+const placeOf = ({ reader, collection }: Site, { path }: Position): string =>
+  `${reader.base.id}\0${collection}\0${path}`;
+
+/** Tells a field's collection from those inside it. */
+const nestedLabelOf = (site: Site, at: Position): string => `\0${labelOf(site, at)}${/(?<!\/)\/*$/.exec(at.path)![0]}`;
 
 /** Fields of one name go together if their records have the same shape, or none. A value that no field holds goes by its collection. */
 const labelOf = ({ collection }: Site, { name, holder }: Position): string =>

@@ -19,23 +19,28 @@ export interface Origin {
 
 /** What a record that was read knows of itself. It is frozen, because Vue wraps no frozen object and so leaves it as it is. */
 export interface Mark {
-  readonly forms: readonly StoredForm[];
   /** The signature of its shape, if that was outdated. */
   readonly signature?: string;
   readonly origin?: Origin | undefined;
 }
 
 const READ = Symbol.for('hawser.read');
+const FORMS = Symbol.for('hawser.forms');
 const NEW = Symbol.for('hawser.new');
 export const NO_FORMS: readonly StoredForm[] = Object.freeze([]);
-const PLAIN: Mark = Object.freeze({ forms: NO_FORMS });
+const PLAIN: Mark = Object.freeze({});
 
-export type PlainRecord = Record<string, unknown> & { readonly [READ]?: Mark; readonly [NEW]?: true };
+export type PlainRecord = Record<string, unknown> & {
+  readonly [READ]?: Mark;
+  readonly [FORMS]?: readonly StoredForm[];
+  readonly [NEW]?: true;
+};
 
 /** By the signature of each outdated shape, the first record with unknown fields that this process has met of it. It only grows. */
 export const OUTDATED = new Map<string | undefined, Omit<Origin, 'record'>>();
 
 export const markOf = (record: PlainRecord): Mark | undefined => record[READ];
+export const formsOf = (record: PlainRecord): readonly StoredForm[] => record[FORMS] ?? NO_FORMS;
 export const isNew = (value: object): boolean => (value as PlainRecord)[NEW] === true;
 export const placeOf = (share: string, key: Key): string => `${share}\0${key}`;
 
@@ -49,8 +54,8 @@ export function meetRecord(fields: Fields, layout: Layout | undefined, place: st
 }
 
 /**
- * Marks a record as read. A spread takes the mark along only once the shape is outdated, which is when it needs it. So in a program of one
- * version, records compare and print like any plain object.
+ * Marks a record as read. A spread takes the mark along only once the shape is outdated, which is when it needs it. With a shape, it always
+ * takes the stored forms along. So in a program of one version, records without those compare and print like any plain object.
  */
 export function marked(
   record: PlainRecord,
@@ -59,10 +64,14 @@ export function marked(
   origin?: Origin,
 ): PlainRecord {
   const enumerable = OUTDATED.size > 0 && OUTDATED.has(layout?.signature);
-  const value =
-    enumerable || forms.length > 0
-      ? Object.freeze({ forms: Object.freeze(forms), ...(enumerable && { signature: layout!.signature, origin }) })
-      : PLAIN;
+  const value = enumerable ? Object.freeze({ signature: layout!.signature, origin }) : PLAIN;
+  if (forms.length > 0)
+    Object.defineProperty(record, FORMS, {
+      value: Object.freeze(forms),
+      enumerable: layout?.fields !== undefined,
+      writable: true,
+      configurable: true,
+    });
   return Object.defineProperty(record, READ, { value, enumerable, writable: true, configurable: true });
 }
 

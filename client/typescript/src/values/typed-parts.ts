@@ -11,7 +11,14 @@ export const JSON_FORMS = new Map<number | undefined, number>([
   ...[Tag.bytes, Tag.set, Tag.map].map((tag) => [tag, Tag.record] as const),
 ]);
 
-/** Returns those fields of an object that lead to values which JSON cannot hold, with only the tags of such values. */
+const TIME = /^([+-]?\d{4,6}-\d\d-\d\dT\d\d:\d\d:\d\d(\.\d+)?Z|PT-?\d+(\.\d+)?S( since 1970)?)$/;
+const LONGEST_TIME = 48;
+
+/** Tells whether an encoded value is the text that JSON makes of an instant, a date or a duration. */
+export const spellsTime = (value: Uint8Array): boolean =>
+  value[0] === Tag.string && value.length <= LONGEST_TIME && TIME.test(keyOfBytes(value.subarray(1)));
+
+/** Returns those fields of an object that lead to lists, or to values which JSON cannot hold, with only the tags of such values. */
 export function typesOf(object: Uint8Array | undefined): Uint8Array {
   if (!object) return new Uint8Array();
   const value = valueIn(object);
@@ -32,5 +39,5 @@ function typedPart(value: Uint8Array): Uint8Array {
   const distinct = new Map(elements.map(typedPart).map((part) => [keyOfBytes(part), part]));
   for (const part of distinct.values()) if (part.length > 0) out.bytes(part);
   const part = out.finish();
-  return part.length > 1 || JSON_FORMS.has(value[0]) ? part : new Uint8Array();
+  return part.length > 1 || !fields ? part : new Uint8Array();
 }

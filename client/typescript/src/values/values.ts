@@ -13,7 +13,8 @@ import {
 import { MalformedError, Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { toSafeNumber } from './collection-keys.js';
-import { marked, markOf, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
+import { formsOf, marked, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
+import { compareNumbers, decimalOf, isNumeric, type Numeric } from './numbers.js';
 import {
   ANY,
   type Layout,
@@ -52,6 +53,13 @@ export const KINDS: readonly (ValueKind | undefined)[] = [
   ...(['collection', 'collection', 'collection', 'record', 'uuid', 'instant', 'duration', 'decimal', 'ref'] as const),
 ];
 
+const COLLECTIONS: Readonly<Record<number, string>> = { [Tag.list]: 'a list', [Tag.set]: 'a set', [Tag.map]: 'a map' };
+
+export const describeTag = (tag: number): string | undefined => COLLECTIONS[tag] ?? KINDS[tag];
+
+const lacksKeys = (tag: number, layout: Layout | undefined): boolean =>
+  layout?.key !== undefined && (tag === Tag.list || tag === Tag.set);
+
 export const hasParts = (value: Uint8Array): boolean =>
   KINDS[value[0]!] === 'record' || KINDS[value[0]!] === 'collection';
 
@@ -59,7 +67,8 @@ export const hasParts = (value: Uint8Array): boolean =>
 const CANONICAL_NAN = 0x7ff8000000000000n;
 /** A tag and seven bytes, which hold 49 bits. */
 const SAFE_INTEGER_BYTES = 8;
-const STORED_NULL: Key = '\0';
+/** A stored form that shows a field to hold decimals, and has no digits to lend. */
+export const SOME_DECIMAL: Key = String.fromCharCode(Tag.decimal);
 const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 
 /** A `Map` or `Set` would turn a negative zero into 0, which may be another of its keys. It leaves a `Number` object as it is. */
@@ -157,6 +166,10 @@ class Encoder {
         `The shape has ${nameOf(at.layout!)} at '${textOfKey(at.path)}', which cannot hold ${value}.`,
       );
     }
+    if (lacksKeys(encoded[0]!, at.layout))
+      throw new TypeError(
+        `The shape has a map at '${textOfKey(at.path)}', but the value has ${describeTag(encoded[0]!)}.`,
+      );
     if (!kind || !declared || declared === 'any' || declared === kind) return encoded;
     throw new TypeError(`The shape has ${declared} at '${textOfKey(at.path)}', but the value has ${kind}.`);
   }
@@ -183,13 +196,10 @@ class Encoder {
 
   /** A field that is null is left out, unless such a field has been stored as null. */
   #encodeRecord(record: PlainRecord, at: Position): Uint8Array {
-    const [forms, fields]: [readonly StoredForm[], Fields] = [
-      (this.keepsForms && markOf(record)?.forms) || NO_FORMS,
-      new Map(),
-    ];
+    const [forms, fields]: [readonly StoredForm[], Fields] = [this.keepsForms ? formsOf(record) : NO_FORMS, new Map()];
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
-      if (!isNull(value) || (value === null && this.#formsAt(field, forms).includes(STORED_NULL)))
+      if (!isNull(value) || (value === null && this.#formsAt(field, forms, Tag.null).length > 0))
         fields.set(field.name, this.encode(value, field, forms));
     }
     this.context?.onRecord(record, at, fields);
@@ -198,30 +208,33 @@ class Encoder {
 
   /** Arithmetic on whole numbers can give a negative zero, so that is written as zero. Java could not read it as an `int`. */
   #writeNumber(out: Writer, value: number | bigint, at: Position, forms: readonly StoredForm[]): Writer {
-    const known = isWidened(Tag.decimal, at.layout) || Object.is(value, -0) ? this.#formsAt(at, forms) : [];
-    const decimals = new Set(known.filter((form) => isWidened(form.charCodeAt(0), at.layout)));
-    if (decimals.size > 0) return writeScalar(out, widened(value, decimals, at));
-    if (Object.is(value, -0) && known.includes(NEGATIVE_ZERO)) return out.raw(bytesOfKey(NEGATIVE_ZERO));
+    const decimals = isWidened(Tag.decimal, at.layout) ? this.#formsAt(at, forms, Tag.decimal) : [];
+    if (decimals.length > 0) return writeScalar(out, widened(value, decimals, at));
+    if (Object.is(value, -0) && this.#formsAt(at, forms, Tag.float).length > 0)
+      return out.raw(bytesOfKey(NEGATIVE_ZERO));
     if (typeof value === 'bigint' || Number.isSafeInteger(value)) return out.byte(Tag.integer).signed(toI64(value));
     return Number.isNaN(value) ? out.byte(Tag.float).i64(CANONICAL_NAN) : out.byte(Tag.float).float(value);
   }
 
-  #formsAt(at: Position, forms: readonly StoredForm[]): Key[] {
-    const own = forms.filter(([name]) => name === at.name).map(([, stored]) => stored);
-    return own.length > 0 ? own : [...(this.context?.formsAt(at) ?? [])];
+  /** Returns the record's own forms with the tag, or else those that the transaction has met. */
+  #formsAt(at: Position, forms: readonly StoredForm[], tag: number): Key[] {
+    const hasTag = (stored: Key) => stored.charCodeAt(0) === tag;
+    const own = forms.filter(([name, stored]) => name === at.name && hasTag(stored)).map(([, stored]) => stored);
+    return own.length > 0 ? own : [...(this.context?.formsAt(at) ?? [])].filter(hasTag);
   }
 }
 
 /** Returns a number for a field that holds decimals. It keeps the scale that it was read with. */
-function widened(value: number | bigint, decimals: Iterable<Key>, at: Position): Decimal {
-  const same = Array.from(decimals, (form) => form.slice(1)).filter((text) => Number(text) === Number(value));
-  if (same.length <= 1) return same.length > 0 && typeof value === 'number' ? new Decimal(same[0]!) : decimalOf(value);
+function widened(value: number | bigint, forms: readonly Key[], at: Position): Decimal {
+  const own = decimalOf(value);
+  const same = [...new Set(forms)]
+    .flatMap((form) => (form === SOME_DECIMAL ? [] : new Decimal(form.slice(1))))
+    .filter((stored) => compareNumbers(stored, own) === 0);
+  if (same.length <= 1) return same[0] ?? own;
   throw new TypeError(
     `The number at '${textOfKey(at.path)}' could be the stored ${same.join(' or ')}. Put the record that you read, or declare the field a decimal.`,
   );
 }
-
-export const decimalOf = (value: number | bigint): Decimal => new Decimal(String(value).toUpperCase());
 
 /** Unlike `instanceof`, this holds for objects of other realms too. */
 export const isA = <T>(name: string, value: unknown): value is T =>
@@ -278,12 +291,11 @@ function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms:
   if (isStoredForm(bytes, layout)) forms.push([name, keyOfBytes(bytes)]);
   const kind = KINDS[tag];
   if (layout && kind && layout.kind !== kind && layout.kind !== 'any')
-    return converted(decodeScalar(tag, input), kind, layout, name);
+    return asDeclared(converted(decodeScalar(tag, input), kind, layout, name), layout, name);
   if (tag === Tag.record) return decodeRecord(input, bytes, layout, place);
-  if (kind !== 'collection') {
-    const value = decodeScalar(tag, input);
-    return layout?.kind === 'number' && typeof value === 'bigint' ? toSafeNumber(value) : value;
-  }
+  if (kind !== 'collection') return asDeclared(decodeScalar(tag, input), layout, name);
+  if (lacksKeys(tag, layout))
+    throw new TypeError(`The shape has a map for '${textOfKey(name)}', but the stored value has ${describeTag(tag)}.`);
   const next = (part = layoutOfElement(layout)) => decode(input.bytes(), part, name, forms, place);
   if (tag === Tag.map) {
     const entries = input.all(
@@ -294,6 +306,12 @@ function decode(bytes: Uint8Array, layout: Layout | undefined, name: Key, forms:
   const elements = input.all(() => next());
   if (tag !== Tag.set) return elements;
   return requireAll(new Set(inOrder(elements.map(asKey), (element) => element)), elements.length, name);
+}
+
+function asDeclared(value: unknown, layout: Layout | undefined, name: Key): unknown {
+  if (layout?.isInteger && typeof value === 'number' && !Number.isSafeInteger(value))
+    throw new TypeError(`The shape has integer for '${textOfKey(name)}', but the stored value is ${value}.`);
+  return layout?.kind === 'number' && typeof value === 'bigint' ? toSafeNumber(value) : value;
 }
 
 const asKey = (value: unknown): unknown => (Object.is(value, -0) ? NEGATIVE_ZERO_KEY : value);
@@ -308,15 +326,14 @@ function requireAll<T extends { size: number }>(collection: T, stored: number, n
 
 /** Sorts by keys that are numbers or times. The order of their bytes would put 200 before 100. */
 function inOrder<T>(items: T[], keyOf: (item: T) => unknown): T[] {
-  const rank = (item: T): number | bigint => {
+  const rank = (item: T): Numeric => {
     const key = keyOf(item);
     if (key instanceof Instant || key instanceof Duration) return BigInt(key.seconds) * 10n ** 9n + BigInt(key.nanos);
-    if (key instanceof Decimal) return Number(key.text);
     if (key === NEGATIVE_ZERO_KEY) return 0;
-    return typeof key === 'number' || typeof key === 'bigint' ? key : NaN;
+    return isNumeric(key) ? key : NaN;
   };
   if (items.some((item) => Number.isNaN(rank(item)))) return items;
-  return items.sort((a, b) => Number(rank(a) > rank(b)) - Number(rank(a) < rank(b)));
+  return items.sort((a, b) => compareNumbers(rank(a), rank(b)));
 }
 
 /** Reads a number that is stored as another kind of number, and throws if that would change it. */

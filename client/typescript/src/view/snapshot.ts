@@ -15,6 +15,11 @@ export interface Changes extends SnapshotPair {
   readonly after: Snapshot;
   /** The names of the shares that `before` has, if only as unavailable, and that have been deleted since. A watcher is given this. */
   readonly deletedShares?: readonly string[];
+  /**
+   * Whether some of the way came only as a net change: in the first call, when a share was opened or is back, after the process fell behind,
+   * and when a deleted share's last commits may be missing. A watcher is given this.
+   */
+  readonly isCatchUp?: boolean;
 }
 
 /** All open shares at one moment. It never changes, and reading it needs no server. */
@@ -100,6 +105,11 @@ export class Snapshot extends Handle implements ReadContext {
   /** @internal Takes other copies of its shares, which were made from those of this or an earlier snapshot. */
   withCopies(copies: ReadonlyMap<string, ShareCopy>, { time, freshAt }: Snapshot): Snapshot {
     return new Snapshot(this.origin, time, copies, freshAt, this.#unavailable);
+  }
+
+  /** @internal */
+  withoutShares(): Snapshot {
+    return new Snapshot(this.origin, this.time, new Map(), this.freshAt);
   }
 
   /** @internal */

@@ -44,6 +44,8 @@ function changesIn(input: Reader, ranges: KeyRanges) {
 export class Views {
   latest = new Snapshot(Symbol(), 0, new Map(), new Moment());
   receivedTime = 0;
+  /** Counts the steps to the latest snapshot that did not come commit by commit. */
+  catchUps = 0;
   readonly downloads = new Downloads();
   /** Tells whether a snapshot of these shares would have one that the application holds, or all that some open waits for. */
   isOfUse: (names: ReadonlySet<string>) => boolean = (names) => names.size > 0;
@@ -70,6 +72,7 @@ export class Views {
   /** For each commit that is still in doubt somewhere, the shares that have it. */
   #arrivals = new Map<TransactionId, Set<number>>();
   #stagedCatchUp = false;
+  #receivedCatchUp = false;
   /** The doubts that were open during a catch-up, which may have hidden their arrival in another share. */
   #perhapsArrived = new Set<TransactionId>();
   #freshAt = this.latest.freshAt;
@@ -146,6 +149,13 @@ export class Views {
     return (this.#received.get(id) ?? this.#staged.get(id) ?? this.#unavailable.get(id)?.copy)?.identity;
   }
 
+  /** Takes the time through which the frames have had the last commits of these shares, if they have had them. */
+  beforeDeletion(shares: readonly number[], through: number | undefined): void {
+    const names = shares.flatMap((id) => this.identityOf(id)?.name ?? []);
+    const isReached = through !== undefined && through > 0 && through <= this.latest.time;
+    if (names.some((name) => !isReached || !this.latest.copies.has(name))) this.catchUps++;
+  }
+
   drop(id: number, name: string): void {
     this.#idsByName.delete(name);
     this.#staged.delete(id);
@@ -204,6 +214,7 @@ export class Views {
     const copies = [...this.#staged].map(
       ([id, { identity, tree, ranges }]) => new ShareCopy(id, identity, tree, ranges),
     );
+    this.#receivedCatchUp ||= this.#stagedCatchUp || copies.some(({ id }) => !this.#received.has(id));
     for (const copy of copies) {
       if ((this.#received.get(copy.id) ?? copy).ranges !== copy.ranges) this.onReplaced(copy);
       this.#received.set(copy.id, copy);
@@ -259,6 +270,7 @@ export class Views {
     const back = [...this.#unavailable.keys()].filter((share) => this.#received.has(share));
     if (back.length === 0 || this.#wouldTear(() => true)) return;
     for (const share of back) this.#unavailable.delete(share);
+    this.#receivedCatchUp = true;
     this.#copiesChanged = true;
   }
 
@@ -282,6 +294,8 @@ export class Views {
     const shown = () => [...this.#received.values()].filter((copy) => !this.#unavailable.has(copy.id));
     const copies = this.#copiesChanged ? new Map(shown().map((copy) => [copy.name, copy])) : this.latest.copies;
     this.#copiesChanged = false;
+    if (this.#receivedCatchUp) this.catchUps++;
+    this.#receivedCatchUp = false;
     this.#lastWhole = this.#unavailable.size > 0 ? this.lastWhole : undefined;
     const unavailable = [...this.#unavailable.values()].map(({ copy }) => copy.identity);
     this.latest = new Snapshot(this.latest.origin, this.receivedTime, copies, this.#freshAt, unavailable);

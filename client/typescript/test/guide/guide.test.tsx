@@ -30,7 +30,9 @@ test('the first program moves a container, and a component shows it', async () =
   onTestFinished(() => log.mockRestore());
 
   expect(await loadShip(cluster.addresses)).toBe(true);
-  await expect.poll(() => log.mock.calls.flat()).toEqual(['yard [A-12], ship []', 'yard [], ship [bay-3]']);
+  await expect
+    .poll(() => log.mock.calls.flat())
+    .toEqual(['yard [], ship []', 'yard [A-12], ship []', 'yard [], ship [bay-3]']);
 
   const hawser = await connect();
   const slots = (await hawser.open('berth/1')).map<Container>('slots');

@@ -6,6 +6,7 @@ import { Writer } from '../../src/kernel/writer.js';
 import { type Change, writeWrite } from '../../src/kernel/writes.js';
 import { encodeObject } from '../../src/values/objects.js';
 import { writeId } from '../../src/wire/id.js';
+import * as optionals from '../../src/wire/optional-fields.js';
 import { readSent, type Sent, type SentOf } from './scripted-cluster.js';
 
 export const SOME_ID = '00000000-0000000000000007-0000000000000001';
@@ -228,8 +229,11 @@ export class ScriptedGateway {
     return this.#say(new Writer().byte(32).varint(request));
   }
 
-  deleted(share: number): Promise<void> {
-    return this.#say(new Writer().byte(33).varint(1).varint(share));
+  /** With a time, it says that the frames through that have had the share's last commits. */
+  deleted(share: number, through?: number): Promise<void> {
+    const out = new Writer();
+    optionals.write(out, [[1, through === undefined ? undefined : (value) => value.varint(through)]]);
+    return this.#say(out.byte(33).varint(1).varint(share));
   }
 
   /** Ends a frame, and says in the same packet that a share has been deleted. */

@@ -12,7 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Recognises a value that may be a stored one without its type: a float for a decimal, or what JSON makes of a value that it cannot hold. */
+/** Recognises a value that may be a stored one without its type: a float for a decimal, another kind of collection, or what JSON makes of a value that it cannot hold. */
 public final class LostTypes {
     /** A writer could nest lists until the stack overflows. */
     private static final int MAX_DEPTH = 16;
@@ -70,7 +70,10 @@ public final class LostTypes {
         }
         if (replaces(written, Tag.FLOAT, stored, seen, Tag.DECIMAL)
                 || replaces(written, Tag.STRING, stored, seen, Tag.DECIMAL, Tag.UUID, Tag.INSTANT, Tag.DURATION)
-                || replaces(written, Tag.RECORD, stored, seen, Tag.BYTES, Tag.SET, Tag.MAP)) {
+                || replaces(written, Tag.RECORD, stored, seen, Tag.BYTES, Tag.SET, Tag.MAP)
+                || replaces(written, Tag.LIST, stored, seen, Tag.SET, Tag.MAP)
+                || replaces(written, Tag.SET, stored, seen, Tag.LIST, Tag.MAP)
+                || replaces(written, Tag.MAP, stored, seen, Tag.LIST, Tag.SET)) {
             return true;
         }
         List<Slice> elements = elementsOf(written);
