@@ -8,6 +8,6 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Cause.** A timeout counted as an overload only if the whole process was congested. A line also counted a call that expired at its front as served, which kept its forecast too hopeful.
 
-**Fix.** In both clients, a call that has spent over half its time behind its own process's calls, while several of those committed, is refused as `OVERLOADED`. Only commits count as served.
+**Fix.** In both clients, a call that has spent over half its time behind its own process's calls, is refused as `OVERLOADED` if a line has lately had to refuse others. Only commits count as served. Our first fix asked only that several calls had committed meanwhile, and `HotKeyBacklogTest` found that it still refused ten seconds after an overload had ended.
 
 **Test.** `WriteOrderTest.callsThatRunOutOfTimeBehindABacklogThatHasSlowedDownAreRefusedAsAnOverload`, and its like in `overload.test.ts`.

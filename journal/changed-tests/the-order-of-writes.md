@@ -9,3 +9,4 @@
 | "Updates of an unopened share commit in order though the first fetch of one is held up" in `write-order.test.ts` | Both commit, and the last text stays | The last commits and stays. The first commits or is refused as `tooSlow`, since the line for a whole collection is gone |
 | `SlowHolderTest.aSlowCallThatWaitsOutARestDoesNotHoldUpTheQuickCallsOfItsProcess` | One thread starts both calls, and the later commits first | If the slow call is not declared long, another thread of the process starts the quick one. The limit of 500 ms and the workload are the same. Within one thread that order was the loss |
 | `HawserTracingTest.aTransactionThatLosesOnceShowsBothRunsAndItsWaits` | It needed a first run slow enough to ask for a turn, which only a cold JVM gave it | That run takes 60 ms or more. Its assertions are the same |
+| `FinalNoTest.alsoIfEachNoDiesWithItsLeader`, and the last test of `denied-guards.test.ts` | The first was expected to fail, and the second expected no key after three denials without one | Both demand the key. `alsoIfItHasBoundsOnTwoKeys` is the new expected failure |

@@ -75,7 +75,7 @@ describe('a denied guard for 0, while the view stands still', () => {
 // journal/bugs/a-repeated-no-names-no-key.md
 test.for([
   [1, { share: 'yard', key: 'slots/a' }],
-  [3, undefined],
+  [3, { share: 'yard', key: 'free' }],
 ] as const)('after %i denials without a key, a call is aborted with %o', async ([keyless, conflict]) => {
   const OUT_OF_BOUNDS = 14;
   const { gateway, hawser, shares } = await ScriptedGateway.start();

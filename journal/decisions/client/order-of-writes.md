@@ -29,6 +29,18 @@ These are the changes to the review's prototype.
 - **A computed field is overwritten** unless it rests on its own former value.
 - **A slow call that has lost keeps its place.** Giving it up would now mean a refusal whenever its own thread writes the entry too.
 
+## What the rule costs
+
+`hawser bench moves --scale 0.05` ran for 8 s with one server, in turn with 0.6.0. Server and client shared four cores of a busy machine.
+
+| Commits a second | 0.6.0 | With the rule |
+|---|---|---|
+| First pair | 34,290 | 36,824 |
+| Second pair | 44,195 | 43,050 |
+| Third pair | 47,569 | 38,522 |
+
+The mean is 6% lower, which is within the noise of these runs. The generated test ends wrongly in 10 of 100 seeds on 0.6.0, and in none of 1,500 with the rule.
+
 ## Seed 31
 
 With the prototype, this seed of the simulation broke the bound on fairness: a call waited for ten commits of three processes. Its process had no other call, and it never waited in the order. It made its two tries without a turn, and was then raced in two turns, as a quick call may be: the leader readied the next holder after 6.1 and 3.1 ms, and its attempts came after 7.8 and 7.3 ms. It won the third. So the patches only dealt a new story, and the unfairness is that of [hopeful turns](hopeful-turns.md). We had guessed that the second try alone explained it.

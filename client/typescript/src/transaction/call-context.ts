@@ -29,7 +29,7 @@ export interface CallContext {
   readonly wakeups: Wakeups;
   readonly order: OrderWaits;
   readonly movedTo: Map<number, number>;
-  commits: number;
+  lineRefusedAtMs: number;
   readonly commitLimit: number;
   readonly version: number;
   readonly isViewStale: boolean;

@@ -48,8 +48,8 @@ export class Calls implements CallContext {
   commitLimit = Infinity;
   /** The session's version of the protocol, or 0 if it is the oldest. */
   version = 0;
-  /** How many calls have committed. */
-  commits = 0;
+  /** When a line last refused a call that could not have got through it in time. */
+  lineRefusedAtMs = -Infinity;
 
   /** In order of arrival, and so of earliest time. */
   readonly #byId = new Map<TransactionId, Call<unknown>>();

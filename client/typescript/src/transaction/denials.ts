@@ -1,6 +1,8 @@
 import { fromUtf8 } from '../kernel/keys.js';
 import { type Refused, refused } from '../outcomes.js';
+import type { ShareKey } from '../shortcut/hot-keys.js';
 import { describeKey } from '../values/collection-keys.js';
+import type { Part } from '../wire/attempt.js';
 import type { Denial } from '../wire/to-process.js';
 
 const ID_IS_UNUSABLE = 'Its id has been used, or is not from this time. Run it with a new id.';
@@ -34,4 +36,15 @@ export function refusalOf(denial: Denial): Refused | undefined {
     default:
       return undefined;
   }
+}
+
+/** Returns the key at which a guard or a bound must have failed, unless several have one. It takes parts without their declarations. */
+export function soleKeyThatMayFail(parts: readonly Part[]): ShareKey | undefined {
+  const [first, ...others] = parts.flatMap(({ share, guards, writes }) =>
+    [...guards, ...writes.filter(({ kind }) => kind === 'compute' || kind === 'add')].map(({ key }) => ({
+      share,
+      key,
+    })),
+  );
+  return others.every(({ share, key }) => share === first?.share && key === first.key) ? first : undefined;
 }

@@ -44,7 +44,7 @@ final class Rejections {
         } else if (reason == Denial.Reason.QUOTA) {
             abort(denial, () -> call.diagnosis.beyondQuota(denial));
         } else if (reason == Denial.Reason.OUT_OF_BOUNDS) {
-            abort(denial, () -> call.diagnosis.denied(reason, call.submission(), target));
+            abort(denial, () -> denied(reason, target));
         } else if (!reason.isWorthRetrying()) {
             call.end(call.diagnosis.denied(reason, call.submission(), target));
         } else if (reason == Denial.Reason.IN_DOUBT) {
@@ -97,10 +97,15 @@ final class Rejections {
         }
     }
 
+    private Ending denied(Denial.Reason reason, @Nullable ShareKey target) {
+        Submission attempt = call.submission();
+        return call.diagnosis.denied(reason, attempt, target != null ? target : attempt.soleKeyThatMayFail());
+    }
+
     private void onGuardDenied(@Nullable ShareKey target, Denial denial) {
         OtherForms next = call.submission().formsToTryAfter(call.otherForms, target, denial.found());
         if (next == null) {
-            abort(denial, () -> call.diagnosis.denied(Denial.Reason.GUARD_FAILED, call.submission(), target));
+            abort(denial, () -> denied(Denial.Reason.GUARD_FAILED, target));
         } else {
             call.otherForms = next;
             call.runAfresh();

@@ -27,8 +27,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -194,6 +196,23 @@ final class Submission {
             return readAndWritten.get(index);
         }
         return index < firstOnlyRead ? onlyWritten.get(index - firstOnlyWritten) : onlyRead.get(index - firstOnlyRead);
+    }
+
+    /** Returns the key at which a guard or a bound must have failed, or null if several have one. */
+    @Nullable
+    ShareKey soleKeyThatMayFail() {
+        Set<ShareKey> keys = new HashSet<>();
+        for (int i = 0; i < shares.size(); i++) {
+            ShareHandle share = shares.get(i);
+            Part part = attempt.parts().get(i);
+            part.guards().stream()
+                    .filter(guard -> !(guard instanceof Guard.Declaration))
+                    .forEach(guard -> keys.add(new ShareKey(share, guard.key())));
+            part.writes().stream()
+                    .filter(write -> write instanceof Write.Compute || write instanceof Change.Add)
+                    .forEach(write -> keys.add(new ShareKey(share, write.key())));
+        }
+        return keys.size() == 1 ? keys.iterator().next() : null;
     }
 
     /** Judges a guard that a leader has denied for its bytes. Returns null if it is false, and otherwise what the next run should expect. */

@@ -26,10 +26,8 @@ final class Timing {
     private long threadWaitMicros;
     private boolean hasWaitedForSession;
 
-    /** How long it has waited behind its own process's calls in stages that have ended, and how many calls had committed when that began. */
+    /** How long it has waited behind its own process's calls in stages that have ended. */
     private long inLineMicros;
-
-    private long commitsBeforeLine = -1;
 
     Timing(Calls calls, long allowedMicros) {
         this.calls = calls;
@@ -44,7 +42,6 @@ final class Timing {
         long tookMicros = inStageMicros(nowMicros);
         stageSinceMicros = nowMicros;
         inLineMicros += ended.isInLine() ? tookMicros : 0;
-        commitsBeforeLine = next.isInLine() && commitsBeforeLine < 0 ? calls.commits : commitsBeforeLine;
         hasWaitedForSession |= next == Stage.QUEUED && !calls.hasSession();
         try {
             if (listener != null && ended != Stage.DONE) {
@@ -93,10 +90,11 @@ final class Timing {
         return deadlineMicros - calls.loop.nowMicros() > allowedMicros / 2;
     }
 
-    /** Tells whether most of its time has gone to waiting behind its own process's calls, while more than a few of those committed. */
+    /** Tells whether most of its time has gone to waiting behind its own process's calls, and a line has lately had to refuse some. */
     boolean wasBehindBacklog(Stage stage) {
-        long waitedMicros = inLineMicros + (stage.isInLine() ? inStageMicros(calls.loop.nowMicros()) : 0);
-        return waitedMicros > allowedMicros / 2 && calls.commits - commitsBeforeLine > calls.tuning.leastInFlight();
+        long nowMicros = calls.loop.nowMicros();
+        long waitedMicros = inLineMicros + (stage.isInLine() ? inStageMicros(nowMicros) : 0);
+        return waitedMicros > allowedMicros / 2 && calls.lineRefusedAtMicros > nowMicros - allowedMicros / 2;
     }
 
     boolean hasWaitedForSession() {

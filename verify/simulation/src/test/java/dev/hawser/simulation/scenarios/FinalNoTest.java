@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -80,7 +81,7 @@ class FinalNoTest {
 
     @Test
     void aBoundIsStillABoundWhenItsNoIsRepeated() {
-        Outcome.Aborted<?> aborted = abortWhileEachNoDiesWithItsLeader();
+        Outcome.Aborted<?> aborted = abortWhileEachNoDiesWithItsLeader(this::exceedABound);
 
         assertThat(aborted.reason()).isEqualTo(AbortReason.OUT_OF_BOUNDS);
         assertThat(aborted.attempts()).as("it has asked twice for the key").isEqualTo(3);
@@ -125,12 +126,26 @@ class FinalNoTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/a-repeated-no-names-no-key.md", withExceptions = AssertionError.class)
     void alsoIfEachNoDiesWithItsLeader() {
-        assertThat(abortWhileEachNoDiesWithItsLeader().conflict()).isNotNull();
+        assertThat(abortWhileEachNoDiesWithItsLeader(this::exceedABound).conflict())
+                .isNotNull()
+                .extracting(Conflict::key)
+                .hasToString("free");
     }
 
-    private Outcome.Aborted<?> abortWhileEachNoDiesWithItsLeader() {
+    @Test
+    @ExpectedToFail(value = "journal/bugs/a-repeated-no-names-no-key.md", withExceptions = AssertionError.class)
+    void alsoIfItHasBoundsOnTwoKeys() {
+        var aborted = abortWhileEachNoDiesWithItsLeader(() -> weigher.hawser().runAsync(tx -> {
+            weigher.share(YARD).counter("free").bounded(0, 5).add(tx, 6);
+            weigher.share(YARD).counter("taken").bounded(0, 5).add(tx, 1);
+        }));
+
+        assertThat(aborted.conflict()).isNotNull();
+    }
+
+    private Outcome.Aborted<?> abortWhileEachNoDiesWithItsLeader(
+            Supplier<CompletableFuture<? extends Outcome<?>>> call) {
         Set<AttemptId> lost = new HashSet<>();
         Wiretap.lose(story.cluster, (to, message) -> {
             boolean isFirst = message instanceof ToLane.Voted voted && lost.add(voted.attempt());
@@ -141,7 +156,7 @@ class FinalNoTest {
             }
             return isFirst;
         });
-        return (Outcome.Aborted<?>) story.await(exceedABound());
+        return (Outcome.Aborted<?>) story.await(call.get());
     }
 
     private CompletableFuture<? extends Outcome<?>> exceedABound() {
