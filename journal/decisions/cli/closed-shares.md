@@ -45,7 +45,7 @@ What went: lists and queues in pieces, and the setting aside of swaps under a un
 
 A lookup that skipped a closed share could answer "none" just after the share had opened and a container had moved in. A feed that skipped it would have a gap. So both wait, as they do for a commit in doubt. Operators' sessions, and so backups, do not wait.
 
-Once the share is open, its commits are history like any others, and a mirror replays them one by one. `snapshotAt` shows the share as empty while its note says that it was closed.
+Once the share is open, its commits are history like any others, and a mirror replays them one by one. In `snapshotAt` the share is unavailable while its note says that it was closed. I first showed it as empty, which beside the same import's changes to other shares is a part of the import too.
 
 ## Abandoned imports
 

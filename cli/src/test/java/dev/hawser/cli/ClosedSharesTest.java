@@ -10,6 +10,7 @@ import dev.hawser.HistoryQuery;
 import dev.hawser.Range;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.Snapshot;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.transfer.Filling;
 import dev.hawser.client.HawserClient;
@@ -110,11 +111,19 @@ class ClosedSharesTest {
 
         assertThat(boxesIn(waiting.get().get(0)).size(hawser.snapshot())).isEqualTo(BOXES);
         assertThat(hawser.find("numbers", 0)).hasSize(1);
-        List<FeedCommit> commits = hawser.history(HistoryQuery.of("yard/new")).toList();
+        List<FeedCommit> commits =
+                hawser.history(HistoryQuery.of("yard/new").collection("boxes")).toList();
         assertThat(commits).hasSizeGreaterThan(1);
-        assertThat(commits)
-                .map(commit -> boxesIn(hawser.open("yard/new")).size(hawser.snapshotAt(commit.time(), "yard/*")))
-                .isSubsetOf(0, BOXES);
+        for (FeedCommit commit : commits) {
+            Snapshot then = hawser.snapshotAt(commit.time(), "yard/*");
+            assertThat(then.unavailableShares()).containsExactly("yard/new");
+            assertThatThrownBy(() -> then.share("yard/new")).isInstanceOf(UnavailableException.class);
+        }
+        assertThat(run("get", "yard/new", "--at", "cluster:" + commits.get(0).time())
+                        .failed())
+                .contains("was closed");
+        assertThat(hawser.snapshotAt(hawser.snapshot().time(), "yard/*").holds("yard/new"))
+                .isTrue();
     }
 
     @Test

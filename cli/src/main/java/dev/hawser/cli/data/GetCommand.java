@@ -2,6 +2,7 @@ package dev.hawser.cli.data;
 
 import dev.hawser.Hawser;
 import dev.hawser.ReadContext;
+import dev.hawser.ShareDeletedException;
 import dev.hawser.ShareInspector;
 import dev.hawser.ShareInspector.Item;
 import dev.hawser.Snapshot;
@@ -56,12 +57,14 @@ public final class GetCommand extends PrintingCommand {
                 hawser.list("").forEach(name -> out().println(Cells.of(name)));
             } else if (at != null) {
                 Snapshot past = at.snapshotOf(share, hawser);
-                if (!past.holds(share)) {
+                try {
+                    print(format.inspectorOf(past.share(share)), past);
+                } catch (ShareDeletedException deleted) {
                     throw new IllegalArgumentException(
                             share
-                                    + " has been deleted since then, and its objects with it. 'hawser history' has its changes, and 'hawser restore --shares' gets it from a backup.");
+                                    + " has been deleted since then, and its objects with it. 'hawser history' has its changes, and 'hawser restore --shares' gets it from a backup.",
+                            deleted);
                 }
-                print(format.inspectorOf(past.share(share)), past);
             } else if (key != null) {
                 ShareInspector inspector = format.inspectorOf(hawser.remote(share));
                 String json = hawser.fetch(context -> objectIn(inspector, context));

@@ -65,6 +65,7 @@ class CsvTest {
             t.csv | key,to~a,Bonn~to,key                       | line 3:          | --header 1       | a={"to":"Bonn"} to={"to":"key"}
             t.csv | May,~,~key,to~a,Bonn~June,~,~key,to        | line 5:          | --header 3       | a={"to":"Bonn"} June={}
             t.csv | key,ok~a,true~b,false~c,n/a                | line 4: 'n/a'    | --type ok=text   | a={"ok":"true"} b={"ok":"false"} c={"ok":"n/a"}
+            t.csv | key,n~a,1~b,2~c," "                        | line 4: ' '      | --type n=text    | a={"n":"1"} b={"n":"2"} c={"n":" "}
             t.csv | key,n~a,1~Total ,1                         | row of totals    | --type key=text  | a={"n":1} Total ={"n":1}
             t.tsv | key>n~a>"~b>x~c>"                          | line 2: a quoted cell goes | --quotes none | a={"n":"\\""} b={"n":"x"} c={"n":"\\""}
             t.csv | key;n;m~a;";1~b;x;2~c;";3                  | line 2: a quoted cell goes | --quotes none | a={"n":"\\"","m":1} b={"n":"x","m":2} c={"n":"\\"","m":3}

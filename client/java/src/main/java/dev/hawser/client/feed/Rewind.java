@@ -15,6 +15,7 @@ import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.objects.Fields;
@@ -146,11 +147,11 @@ public final class Rewind implements ShareScan.Sink {
                 : new Change.Put(key, before);
     }
 
-    /** Applications had nothing of a share while an import or a restore had it closed. A forged note hides only its own share. */
+    /** Applications could not read a share while an import or a restore had it closed. A forged note hides only its own share. */
     private static boolean isClosed(Pages share) {
-        for (PageCursor notes = share.scan(CollectionKey.of(Notes.OF_IMPORTS, CollectionKind.STRING_MAP)
-                        .range());
-                notes.next(); ) {
+        KeyRange keys =
+                CollectionKey.of(Notes.OF_IMPORTS, CollectionKind.STRING_MAP).range();
+        for (PageCursor notes = share.scan(keys); notes.next(); ) {
             Slice filler = Fields.find(notes.value(), Notes.FILLER);
             if (filler != null && !Arrays.equals(filler.reader().readRaw(filler.length()), Values.ofLong(0))) {
                 return true;
@@ -164,18 +165,21 @@ public final class Rewind implements ShareScan.Sink {
             throw new NoSuchShareException(pattern);
         }
         Map<String, ShareCopy> copies = new TreeMap<>();
+        List<String> closed = new ArrayList<>();
         for (Rewound each : byId.values()) {
             Pages objects = each.copy.fold().with(List.copyOf(each.undoings.values()));
-            copies.put(
-                    each.share.name(),
-                    ShareCopy.of(
-                            each.share.name(), each.share.generation(), isClosed(objects) ? Pages.EMPTY : objects));
+            if (!isClosed(objects)) {
+                copies.put(each.share.name(), ShareCopy.of(each.share.name(), each.share.generation(), objects));
+            } else if (!deleted.contains(each.share.name())) {
+                closed.add(each.share.name());
+            }
         }
         copies.keySet().removeAll(deleted);
         return new PastSnapshot(
                 time,
                 copies,
                 List.copyOf(deleted),
+                List.copyOf(closed),
                 feeds.loop(),
                 feeds.loop().nowMicros() - (present - time),
                 feeds.origin());
