@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -51,7 +52,14 @@ class RecoverTest {
                 .toList();
 
         assertThat(reports).filteredOn(Losses::isEmpty).hasSizeGreaterThan(20);
-        assertThat(reports).anyMatch(losses -> !losses.torn().isEmpty());
+        // About one story in thirty tears a commit, and any change deals new stories. So more are played until one has.
+        Stream<Losses> later = IntStream.rangeClosed(81, 400)
+                .mapToObj(RecoverTest::playDisaster)
+                .flatMap(Optional::stream);
+        assertThat(Stream.concat(reports.stream(), later)
+                        .anyMatch(losses -> !losses.torn().isEmpty()))
+                .as("some story tears a commit")
+                .isTrue();
     }
 
     private static Optional<Losses> playDisaster(int seed) {
