@@ -246,8 +246,8 @@ class ClientTest(unittest.TestCase):
         moves, send = Counter(self.yard, "moves"), Gateways.send
         losses = {"commit": 1}
 
-        def lose(gateways: Gateways, link: http.client.HTTPConnection, path: str, body: Any = None) -> Any:
-            response = send(gateways, link, path, body)
+        def lose(gateways: Gateways, link: http.client.HTTPConnection, path: str, *body: Any, **headers: Any) -> Any:
+            response = send(gateways, link, path, *body, **headers)
             if losses.get(path):
                 losses[path] -= 1
                 raise ConnectionResetError()

@@ -1,4 +1,5 @@
 """One story for each fault of proxies, links, lookups and processes. PythonTest starts the clusters."""
+import contextlib
 import functools
 import itertools
 import json
@@ -192,6 +193,30 @@ class FaultsTest(unittest.TestCase):
         self.assertEqual((own, self.jobs.values(hawser.snapshot())), ("a", ["b"]))
         hawser.transact(append(*range(199)))
         self.assertEqual(len(hawser.transact(poll_all)), 200)
+
+    def test_a_slow_body_gets_its_turn_on_a_hot_key(self) -> None:
+        """Each run waits until a rival has overwritten what it has read, unless the rival is held off."""
+        hawser, stop, counts = self.connect(), threading.Event(), itertools.count()
+
+        def rewrite() -> None:
+            while not stop.is_set():
+                self.put(self.direct, "hot", next(counts))
+
+        def body(tx: Transaction) -> None:
+            read = self.slots.get(tx, "hot")
+            with contextlib.suppress(TimeoutError):
+                self.direct.wait_for(lambda now: self.slots.get(now, "hot") != read, 0.2)
+            self.slots.put(tx, "hot", -1)
+
+        with ThreadPoolExecutor() as threads:
+            rivals = [threads.submit(rewrite) for _ in range(3)]
+            try:
+                hawser.wait_for(self.slots.items, PATIENCE)
+                hawser.transact(body)
+            finally:
+                stop.set()
+            for rival in rivals:
+                rival.result()
 
     def test_a_gateway_of_the_last_release_serves_every_call(self) -> None:
         def rule(request: Request) -> Reply:

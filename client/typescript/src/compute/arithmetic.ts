@@ -99,8 +99,11 @@ export function apply(operator: Operator, left: Quantity | null, right: Quantity
   }
   const [a, b] = alike(left, right);
   if (chooses) {
-    const order = compare(a, b);
-    return operator === 'orElse' || (operator === 'max' ? order >= 0 : order <= 0) ? a : b;
+    const order = compare(left, right);
+    const choosesLeft = operator === 'orElse' || (operator === 'max' ? order >= 0 : order <= 0);
+    const [chosen, wide] = choosesLeft ? [left, a] : [right, b];
+    // An integer that no double can hold stays as it is.
+    return compare(chosen, wide) === 0 ? wide : chosen;
   }
   const result = calculate(operator, a, b);
   if (!fits(result)) throw new RangeError(`${describe()} overflows`);
@@ -123,9 +126,13 @@ function calculate(operator: Operator, left: Quantity, right: Quantity): Quantit
   throw new TypeError(`${kindOf(left)} ${operator} ${kindOf(right)} is not defined`);
 }
 
+const lostInRounding = (value: Quantity) =>
+  typeof value === 'number' ? 0n : value.units - BigInt(Number(value.units));
+
 function compare(left: Quantity, right: Quantity): number {
   const [a, b] = alike(left, right);
-  if (typeof a === 'number' && typeof b === 'number') return a - b;
+  if (typeof a === 'number' && typeof b === 'number')
+    return a - b || Number(lostInRounding(left) - lostInRounding(right));
   if (typeof a === 'number' || typeof b === 'number' || a.kind !== b.kind) {
     throw new TypeError(`${kindOf(a)} and ${kindOf(b)} cannot be compared`);
   }

@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -73,7 +72,7 @@ class CrowdsTest {
     }
 
     @Test
-    void readersOfALongListOverHttp() throws Exception {
+    void readersOfALongListOverHttp() {
         SharedList<Job> jobs = service.create("lists").list("jobs", Job.class);
         for (int first = 0; first < 30_000; first += 5_000) {
             int from = first;
@@ -81,13 +80,14 @@ class CrowdsTest {
                     .forEach(i -> jobs.append(tx, "job-" + i, new Job(i, "crane-7", "MSKU" + i))));
         }
 
-        HttpCrowd.assertSomeGet(
-                Set.of(200), () -> atOnce(30, i -> statusOf(request("entries?share=lists&collection=jobs&kind=list"))));
+        assertThat(atOnce(30, i -> statusOf(request("entries?share=lists&collection=jobs&kind=list"))))
+                .contains(200)
+                .isSubsetOf(200, 429, 503);
         service.delete("lists", service.locate("lists").id());
     }
 
     @Test
-    void sendersOfLargeCommitsOverHttp() throws Exception {
+    void sendersOfLargeCommitsOverHttp() {
         service.create("posts").close();
         String value = IntStream.range(0, 16)
                 .mapToObj("\"field%d\":\"value\""::formatted)
@@ -97,13 +97,13 @@ class CrowdsTest {
                         "{\"share\":\"posts\",\"collection\":\"c\",\"key\":\"%d\",\"value\":%s}".formatted(key, value))
                 .collect(Collectors.joining(",", "{\"id\":\"ID\",\"writes\":[", "]}"));
 
-        HttpCrowd.assertSomeGet(
-                Set.of(200),
-                () -> atOnce(
+        assertThat(atOnce(
                         40,
                         i -> statusOf(request("commit")
                                 .POST(HttpRequest.BodyPublishers.ofString(body.replace(
-                                        "ID", service.newTransactionId().toString()))))));
+                                        "ID", service.newTransactionId().toString()))))))
+                .contains(200)
+                .isSubsetOf(200, 429, 503);
         service.delete("posts", service.locate("posts").id());
     }
 

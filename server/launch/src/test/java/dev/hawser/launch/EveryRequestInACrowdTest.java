@@ -194,7 +194,7 @@ class EveryRequestInACrowdTest {
             }
         };
 
-        HttpCrowd.assertSomeGet(Set.of(200, 201), () -> atOnce(HTTP_CALLERS, caller));
+        assertThat(atOnce(HTTP_CALLERS, caller)).containsAnyOf(200, 201).isSubsetOf(200, 201, 429, 503);
     }
 
     /** JSON has six characters for each of these, so the list of 7 MB is a text of 42. */

@@ -22,8 +22,8 @@ final class Arithmetic {
         } else if (chooses) {
             int order = compare(left, right);
             return op == Op.OR_ELSE || (op == Op.MAX ? order >= 0 : order <= 0)
-                    ? widen(left, right)
-                    : widen(right, left);
+                    ? widenIfExact(left, right)
+                    : widenIfExact(right, left);
         }
         try {
             Object result = calculate(op, widen(left, right), widen(right, left));
@@ -55,6 +55,12 @@ final class Arithmetic {
             return whole.doubleValue();
         }
         return operand instanceof Long whole && other instanceof BigDecimal ? BigDecimal.valueOf(whole) : operand;
+    }
+
+    /** A choice gives one of its operands, so it leaves an integer that no double can hold as it is. */
+    private static Object widenIfExact(Object operand, Object other) {
+        Object widened = widen(operand, other);
+        return compare(operand, widened) == 0 ? widened : operand;
     }
 
     private static Object calculate(Op op, Object left, Object right) {
@@ -92,6 +98,12 @@ final class Arithmetic {
     }
 
     private static int compare(Object first, Object second) {
+        if (first instanceof Long whole && second instanceof Double number && whole.doubleValue() == number) {
+            // The integer may have been rounded to that.
+            return BigDecimal.valueOf(whole).compareTo(new BigDecimal(number));
+        } else if (first instanceof Double && second instanceof Long) {
+            return -compare(second, first);
+        }
         Object left = widen(first, second);
         Object right = widen(second, first);
         if (left instanceof Long a && right instanceof Long b) {

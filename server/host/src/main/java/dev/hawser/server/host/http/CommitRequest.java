@@ -20,6 +20,7 @@ import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.LeaseNote;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One transaction that is given as conditions and writes. All of it is checked before anything is sent. */
@@ -52,6 +54,7 @@ final class CommitRequest {
 
     private final TransactionId id;
     private final TransactionOptions options;
+    private final NextTry nextTry;
     private final List<Consumer<CommitRun>> steps = new ArrayList<>();
     private final Conditions conditions = new Conditions();
     private final List<JsonEntry> written = new ArrayList<>();
@@ -62,7 +65,8 @@ final class CommitRequest {
     private final NamedShares shares = new NamedShares();
     private volatile @Nullable CommitRun lastRun;
 
-    CommitRequest(Arguments body) {
+    CommitRequest(Arguments body, NextTry nextTry) {
+        this.nextTry = nextTry;
         body.only("id", "label", "if", "writes");
         TypedJson.require(
                 body.has("id"),
@@ -81,7 +85,8 @@ final class CommitRequest {
         addAll("writes", writes, this::addWrite);
     }
 
-    CompletableFuture<Answer> run(HawserClient hawser, UnusedIds ids, HttpRoom.Claim claim) {
+    CompletableFuture<Answer> run(
+            HawserClient hawser, UnusedIds ids, HttpRoom.Claim claim, Function<ToGateway.AskTurn, HeldTurn> turns) {
         // Writes can take more room than their text. They count as the largest body at most, which must fit beside
         // small requests.
         long bytes = written.stream()
@@ -99,8 +104,10 @@ final class CommitRequest {
                             return hawser.runAsync(options, tx -> takeSteps(tx, removals));
                         },
                         claim)
+                .whenComplete((outcome, failure) -> ids.endTurn(id))
                 .handle((outcome, failure) -> new CommitAnswer(hawser, id).to(outcome, lastRun, failure))
-                .thenCompose(answer -> answer);
+                .thenCompose(answer -> answer)
+                .thenCompose(answer -> nextTry.addTo(answer, id, hawser, ids, turns));
     }
 
     private void takeSteps(Transaction tx, Removals removals) {
@@ -141,6 +148,7 @@ final class CommitRequest {
             var queue = QueueCondition.of(condition);
             shares.add(queue.share());
             steps.add(queue::check);
+            nextTry.noteRead(queue.share(), queue.keys());
             return;
         }
         JsonNode version = condition.members().path("version");
@@ -152,6 +160,7 @@ final class CommitRequest {
                 "\"version\" must be that of a read. For an entry that must be absent, give null, or \"absent\": true");
         JsonEntry place = JsonEntry.ofPlace(condition.members().without(List.of("version", "absent")));
         shares.add(place.share());
+        nextTry.noteRead(place.share(), Objects.requireNonNull(place.key()));
         conditions.add(place, version.textValue());
     }
 
@@ -281,6 +290,8 @@ final class CommitRequest {
         var first = new Selection(
                 CollectionKey.of(write.text("collection"), CollectionKind.QUEUE).range(), 1, false);
         shares.add(name);
+        nextTry.noteRead(name, first.range());
+        nextTry.noteWrite(name, first.range());
         steps.add(run -> {
             ShareWriter share = run.share(name);
             run.countRead(share);
@@ -306,6 +317,9 @@ final class CommitRequest {
         }
         shares.addReferencesIn(entry.object());
         written.add(entry);
+        nextTry.noteWrite(
+                entry.share(),
+                collection.kind() == CollectionKind.QUEUE ? collection.range() : Objects.requireNonNull(entry.key()));
         add(entry, new KeyTypeCheck(collection)::toWrite);
         return entry;
     }

@@ -7,6 +7,7 @@ import dev.hawser.client.ClientTuning;
 import dev.hawser.client.Connector;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.net.ClientExecutors;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.server.json.JsonOutline;
@@ -150,7 +151,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                                         421,
                                         "This is not the cluster that the caller's copy came from. Connect afresh."));
                             }
-                            return new Routes(hawser, ids, caller)
+                            return new Routes(hawser, ids, caller, ask -> takeTurn(caller, ask))
                                     .answer(
                                             route,
                                             body == null
@@ -171,6 +172,19 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                         new Reply(caller, own, isAdmitted).start();
                     }
                 });
+    }
+
+    private HeldTurn takeTurn(Caller caller, ToGateway.AskTurn ask) {
+        var turn = new HeldTurn(lane, ask);
+        turn.start(
+                new InnerDialer(lane, lane, acceptor, () -> {}),
+                addressOf(caller.channel()),
+                caller.head().token());
+        return turn;
+    }
+
+    private static String addressOf(Channel channel) {
+        return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
     private boolean isMisdirected(Head head, HawserClient hawser) {
@@ -202,7 +216,7 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         closeClient();
         token = wanted;
         var settings = new ClientSettings(
-                List.of(String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "")),
+                List.of(addressOf(channel)),
                 DEADLINE,
                 DEADLINE,
                 () -> wanted,

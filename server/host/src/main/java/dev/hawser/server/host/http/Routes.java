@@ -7,13 +7,15 @@ import dev.hawser.Share;
 import dev.hawser.TransactionId;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.feed.LiveScan;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.json.TypedJson;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each request to the code that answers it. {@code openapi.json} describes the same routes. */
-record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
+record Routes(HawserClient hawser, UnusedIds ids, Caller caller, Function<ToGateway.AskTurn, HeldTurn> turns) {
     CompletableFuture<Answer> answer(String route, Arguments arguments) {
         return switch (route) {
             case "GET /v1/shares" -> list(arguments.only("prefix").text("prefix", ""));
@@ -24,7 +26,9 @@ record Routes(HawserClient hawser, UnusedIds ids, Caller caller) {
             case "GET /v1/id" ->
                 CompletableFuture.completedFuture(
                         Answer.ok(Answer.object().put("id", ids.mint(hawser).toString())));
-            case "POST /v1/commit" -> new CommitRequest(arguments).run(hawser, ids, caller.claim());
+            case "POST /v1/commit" ->
+                new CommitRequest(arguments, new NextTry(caller.head().turnMillis()))
+                        .run(hawser, ids, caller.claim(), turns);
             case "POST /v1/resolve" ->
                 resolve(TransactionId.parse(arguments.only("id").text("id")));
             case "POST /v1/consumers" -> new Consumers(hawser.feeds()).create(arguments);

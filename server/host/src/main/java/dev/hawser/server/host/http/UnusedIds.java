@@ -3,7 +3,9 @@ package dev.hawser.server.host.http;
 import dev.hawser.TransactionId;
 import dev.hawser.client.HawserClient;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The ids that a gateway has given out over HTTP, and that no commit has brought back yet. Any thread may use it.
@@ -16,6 +18,21 @@ final class UnusedIds {
     private static final int MAX_IDS = 20_000;
 
     private final Set<TransactionId> ids = new LinkedHashSet<>();
+
+    private final Map<TransactionId, HeldTurn> turns = new ConcurrentHashMap<>();
+
+    void noteTurn(TransactionId id, HeldTurn turn) {
+        turns.put(id, turn);
+        var unused = turn.ended.thenRun(() -> turns.remove(id));
+    }
+
+    /** Ends the id's turn, if it has one here, as its commit has ended. */
+    void endTurn(TransactionId id) {
+        HeldTurn turn = turns.get(id);
+        if (turn != null) {
+            turn.end();
+        }
+    }
 
     TransactionId mint(HawserClient hawser) {
         TransactionId id = hawser.newTransactionId();

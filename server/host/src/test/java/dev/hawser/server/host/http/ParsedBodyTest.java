@@ -53,7 +53,7 @@ class ParsedBodyTest {
         }
 
         private static void passes(String stored, String withoutA) {
-            var unused = new CommitRequest(Arguments.of(parse(commitOf("1", stored))));
+            var unused = new CommitRequest(Arguments.of(parse(commitOf("1", stored))), new NextTry(null));
             byte[] before = objectOf(stored);
             byte[] after = objectOf(withoutA);
 
@@ -101,7 +101,7 @@ class ParsedBodyTest {
 
     private static void isRefused(String body, String words) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> new CommitRequest(Arguments.of(parse(body))))
+                .isThrownBy(() -> new CommitRequest(Arguments.of(parse(body)), new NextTry(null)))
                 .withMessageContaining(words);
     }
 
