@@ -1,7 +1,8 @@
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { Admission } from '../src/transaction/admission.js';
 import { Limiter } from '../src/transaction/limiter.js';
 import { RecentRate } from '../src/transaction/recent-rate.js';
+import { WaitForecast } from '../src/transaction/wait-forecast.js';
 
 test('reruns that overtake a backlog do not hide it', () => {
   const limiter = new Limiter(new RecentRate(6500));
@@ -19,6 +20,25 @@ test('reruns that overtake a backlog do not hide it', () => {
   }
 
   expect(limiter.hasRoom(load)).toBe(false);
+});
+
+test('a short line is allowed luck only until it has stood for a whole deadline', () => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const line = new WaitForecast();
+  const serveOneASecond = (seconds: number) => {
+    for (let second = 0; second < seconds; second++) {
+      line.onServed();
+      vi.advanceTimersByTime(1000);
+      line.advance(false);
+    }
+  };
+
+  serveOneASecond(8);
+  expect(line.refuses(14, 10_000)).toBe(false);
+
+  serveOneASecond(3);
+  expect(line.refuses(14, 10_000)).toBe(true);
 });
 
 test("calls that await turns take room, unless they only wait for one share's hot keys", () => {

@@ -58,11 +58,12 @@ export class WaitForecast {
   /** Judges a call behind so many others, which must be refused if it says so. */
   refuses(ahead: number, deadlineMs: number, leftMs = deadlineMs): boolean {
     if (ahead < ALWAYS_KEPT || this.stoodMs <= FOR_WAITING * deadlineMs) return false;
-    // A few calls may by chance be served much sooner than the rate says.
+    // A few calls may by chance be served much sooner than the rate says, unless that has been measured for a whole deadline.
+    const byChance = this.stoodMs > deadlineMs ? 0 : Math.floor(2 * Math.sqrt(ahead));
     const refuses =
       deadlineMs <= this.#overloadedUpToMs
         ? this.#rate.msToServe(ahead) > FOR_WAITING * leftMs
-        : this.#rate.msToServe(ahead - Math.floor(2 * Math.sqrt(ahead))) > leftMs;
+        : this.#rate.msToServe(ahead - byChance) > leftMs;
     // Hasty calls prolong no overload for patient ones.
     if (refuses && deadlineMs >= this.#overloadedUpToMs / 2) {
       this.#overloadedUpToMs = Math.max(this.#overloadedUpToMs, deadlineMs);

@@ -66,7 +66,8 @@ public final class WaitForecast {
     /** Returns the shortest deadline with which a new call is taken, behind so many others. */
     public long shortestDeadlineMicros(int ahead, long nowMicros) {
         long ifOverloadedMicros = Math.min(neededMicros(ahead), overloadedUpToMicros + 1);
-        return Math.min(Math.max(leastWaitMicros(ahead), ifOverloadedMicros), withLastThird(stoodMicros(nowMicros)));
+        return Math.min(
+                Math.max(leastWaitMicros(ahead, false), ifOverloadedMicros), withLastThird(stoodMicros(nowMicros)));
     }
 
     /**
@@ -79,8 +80,9 @@ public final class WaitForecast {
             kept = 0;
             rate.advance(nowMicros);
         }
+        boolean isRateKnown = stoodMicros(nowMicros) > allowedMicros;
         if (withLastThird(stoodMicros(nowMicros)) > allowedMicros
-                && (allowedMicros <= overloadedUpToMicros ? neededMicros(kept) : leastWaitMicros(kept))
+                && (allowedMicros <= overloadedUpToMicros ? neededMicros(kept) : leastWaitMicros(kept, isRateKnown))
                         > Math.max(0, deadlineMicros - nowMicros)) {
             onRefused(allowedMicros, nowMicros);
             return retryAfterMicros(kept);
@@ -94,9 +96,10 @@ public final class WaitForecast {
         return Math.max(LEAST_RETRY_MICROS, Math.min(rate.microsToServe(ahead / 3), slowSpellMicros));
     }
 
-    /** A few calls may by chance be served much sooner than the rate says. */
-    private long leastWaitMicros(int ahead) {
-        return ahead < ALWAYS_KEPT ? 0 : rate.microsToServe(ahead - (int) (2 * Math.sqrt(ahead)));
+    /** A few calls may by chance be served much sooner than the rate says, unless that has been measured for a whole deadline. */
+    private long leastWaitMicros(int ahead, boolean isRateKnown) {
+        int byChance = isRateKnown ? 0 : (int) (2 * Math.sqrt(ahead));
+        return ahead < ALWAYS_KEPT ? 0 : rate.microsToServe(ahead - byChance);
     }
 
     private long neededMicros(int ahead) {
