@@ -89,6 +89,7 @@ public record Plan(
         STUTTER_FOLLOWER,
         STUTTER_GATEWAY,
         STUTTER_CLIENTS,
+        STUTTER_SPELL,
         LOSE_GROUP,
         RESTART_ALL,
         MOVE_HOT_SHARE,
@@ -100,12 +101,16 @@ public record Plan(
         }
 
         public boolean stuttersServer() {
-            return this == STUTTER_LEADER || this == STUTTER_FOLLOWER || this == STUTTER_GATEWAY;
+            return this == STUTTER_LEADER
+                    || this == STUTTER_SPELL
+                    || this == STUTTER_FOLLOWER
+                    || this == STUTTER_GATEWAY;
         }
 
         public Stutter stutter() {
             return new Stutter(
                     switch (this) {
+                        case STUTTER_SPELL -> 0.75;
                         case STUTTER_LEADER -> 0.5;
                         case STUTTER_FOLLOWER, STUTTER_GATEWAY -> 0.4;
                         case STUTTER_CLIENTS -> 0.2;

@@ -11,6 +11,7 @@ public record Strike(long fromNanos, long untilNanos) {
     private static final double RESTARTS_FROM = 0.1;
     private static final double RESTARTS_UNTIL = 0.9;
     private static final long LOST_NANOS = 20 * Timetable.SECOND_NANOS;
+    private static final long SPELL_NANOS = 4 * Timetable.SECOND_NANOS;
     private static final long DOWN_NANOS = 3 * Timetable.SECOND_NANOS;
 
     public static Strike of(Plan.Fault fault, Timetable timetable) {
@@ -19,6 +20,7 @@ public record Strike(long fromNanos, long untilNanos) {
                 new Strike(timetable.at(SLOW_FROM), timetable.at(SLOW_UNTIL));
             case FREEZE_SERVER, KILL_SERVER, FREEZE_FOLLOWER, EMPTY_FOLLOWER, FREEZE_GATEWAY ->
                 outage(timetable, LOSS_FROM, LOST_NANOS / 2);
+            case STUTTER_SPELL -> outage(timetable, LOSS_FROM, SPELL_NANOS);
             case RESTART_SERVERS -> new Strike(timetable.at(RESTARTS_FROM), timetable.at(RESTARTS_UNTIL));
             case LOSE_GROUP -> outage(timetable, OUTAGE_FROM, LOST_NANOS);
             case RESTART_ALL -> outage(timetable, OUTAGE_FROM, DOWN_NANOS);

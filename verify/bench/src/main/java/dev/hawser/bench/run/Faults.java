@@ -28,11 +28,12 @@ record Faults(Timetable timetable, Drivers drivers, Measurements measurements, A
         }
     }
 
-    /** Has these processes of this machine stutter, each by itself. Recovery counts from the start, as none is waited for. */
+    /** Has these processes of this machine stutter, each by itself. Recovery counts from the start, unless it is only a spell. */
     void stutter(Plan.Fault fault, List<Long> pids) {
         Strike strike = Strike.of(fault, timetable);
         measurements.note(Figure.FAULT_START_SECONDS, timetable.secondsAt(strike.fromNanos()));
-        measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(strike.fromNanos()));
+        long recoversFromNanos = fault == Plan.Fault.STUTTER_SPELL ? strike.untilNanos() : strike.fromNanos();
+        measurements.note(Figure.RECOVERY_FROM_SECONDS, timetable.secondsAt(recoversFromNanos));
         measurements.note(Figure.FAULT_END_SECONDS, timetable.secondsAt(strike.untilNanos()));
         measurements.note(Figure.WATCHED_SECONDS, (strike.untilNanos() - strike.fromNanos()) / 1e9);
         drivers.take(Step.watch(new FaultWatch(strike.fromNanos(), strike.untilNanos(), Set.of())));

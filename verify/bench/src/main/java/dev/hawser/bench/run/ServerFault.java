@@ -58,7 +58,7 @@ final class ServerFault {
         switch (fault) {
             case SLOW_SERVER, LOSE_GROUP, RESTART_ALL ->
                 causeOutage(strike, timetable, drivers, measurements, audience, asks);
-            case STUTTER_LEADER, STUTTER_FOLLOWER, STUTTER_GATEWAY -> {
+            case STUTTER_LEADER, STUTTER_SPELL, STUTTER_FOLLOWER, STUTTER_GATEWAY -> {
                 List<Long> pids = servers.all().isEmpty()
                         ? List.of()
                         : List.of(servers.withIds(placement.get().victimsOf(fault))
