@@ -15,4 +15,4 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cost.** Calm turns keep their shortcut. A turn in a queue takes two more hops, and its frame is made by its gateway. The deleted rule had once gained an eighth in an overload on four busy cores ([8,000 commits a second for 7,000](../decisions/client/a-burst-only-waits.md#is-the-window-a-limit)), and nothing on 32.
 
-**Test.** `ShortcutTest.theSharesOtherKeysKeepOffTheShortcut…` and its twin in `shortcuts.test.ts`.
+**Test.** `AbortStormTest` gives the simulated stores a cost for their work, and slows the leader for four seconds. With 0.6.0's clients the entries never drain, with three seeds of three. The rule itself is in `ShortcutTest.theSharesOtherKeysKeepOffTheShortcut…` and its twin in `shortcuts.test.ts`.

@@ -152,7 +152,7 @@ public final class SimulatedServer {
         this.clockRate = clockRate;
     }
 
-    /** Work takes no time in the simulation, so this says how busy the server's threads seem to be from now on. */
+    /** Work is not metered in the simulation, so this says how busy the server's threads seem to be from now on. */
     public void setBusyPercent(int percent) {
         earlierThreadMicros = usedThreadMicros();
         busySinceMicros = cluster.timeline().nowMicros();

@@ -59,6 +59,7 @@ final class LinkEnd implements Link {
     public void send(byte[] message) {
         if (open) {
             links.sent(process.host(), peerHost().orElse("?"), isDialler, message);
+            process.charge(message);
             outgoingBytes += message.length;
             congested |= outgoingBytes > links.congestedBytes;
             enqueue(message);
@@ -189,7 +190,10 @@ final class LinkEnd implements Link {
         if (message == null) {
             to.lose("the other end closed the connection");
         } else {
-            to.tell(hearer -> hearer.onMessage(message));
+            to.tell(hearer -> {
+                to.process.charge(message);
+                hearer.onMessage(message);
+            });
         }
         outgoingBytes -= packet.size();
         if (congested && outgoingBytes <= links.congestedBytes / 2) {

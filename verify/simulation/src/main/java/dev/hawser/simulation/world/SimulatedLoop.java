@@ -24,6 +24,7 @@ final class SimulatedLoop implements Loop {
     private final Runnable wake = this::wake;
     private boolean wakeIsDue;
     private long stalledUntilMicros;
+    private long busyUntilMicros;
 
     SimulatedLoop(SimulatedProcess process, String name, Dice dice, int lagMicros) {
         this.process = process;
@@ -89,7 +90,7 @@ final class SimulatedLoop implements Loop {
     private void wakeSoon() {
         if (!wakeIsDue && !tasks.isEmpty()) {
             wakeIsDue = true;
-            timeline.after(dice.between(1, lagMicros), wake);
+            timeline.after(Math.max(dice.between(1, lagMicros), busyUntilMicros - timeline.nowMicros()), wake);
         }
     }
 
@@ -105,6 +106,7 @@ final class SimulatedLoop implements Loop {
             }
             run(tasks.remove());
         }
+        busyUntilMicros = timeline.nowMicros() + process.takeWorkMicros();
         wakeIsDue = false;
         wakeSoon();
     }
