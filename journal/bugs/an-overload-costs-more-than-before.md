@@ -1,11 +1,26 @@
 # An overload costs more than in 0.5.0
 
-Reports: none. Harm: broken promise. State: open, without a test.
+Reports: K25. Harm: broken promise. State: open.
 
 **Found by** [the comparison with 0.5.0](../runs/0.6.0/against-0.5.0.md#the-port), on quiet cores.
 
-**For users.** Under twice the load that a cluster can carry, it commits only 55 to 82% of its capacity, and is normal 11 to 13 s after the overload ends.
+**For users.** Under twice the load that a cluster can carry, it commits only 55 to 82% of its capacity, and is normal 11 to 13 s after the overload ends. On starved hosts it has kept only a quarter, and failed calls for minutes.
 
-**What is known.** In the same runs 0.5.0 kept 92% or more, and was normal after 2 to 3 s. The cause is not traced. A queue now keeps each call for as long as its deadline allows, so that [a change of leader refuses none](../decisions/client/refusing-by-the-queue.md), and on a busy machine the collector spent much time on those calls. The runs include `4b0d62c38`, which throttles less, but a busy machine had kept only 68% before it.
+**What is known.** In the same runs 0.5.0 kept 92% or more, and was normal after 2 to 3 s. Since `f6f95637f` a queue refuses nothing until it has stood for 6.7 s, and then keeps that much work, so that [a change of leader refuses no call](../decisions/client/refusing-by-the-queue.md). That has two costs.
 
-`peak --scale 0.25 --gateways 3 --fault overload` shows it. It has no test, since it takes real processor time and a real collector.
+- **The backlog** takes 13 s to work off at half the load.
+- **The hot share stays in [the storm](the-abort-storm.md) throughout.** Release 0.5.0 refused a growing line of turns after about 1.5 s.
+
+A tester switched these in `peak --scale 0.1 --gateways 1 --fault overload`, on eight cores of a busy machine. The queue's memory, which we had suspected, was not the cause.
+
+| | Thousands a second in the overload | Normal after, s | An edit awaits turns, ms |
+|---|---|---|---|
+| 0.5.0 | 13.9; 13.8 | 5.8; 9.8 | 426; 566 |
+| 0.6.0 | 10.9; 8.9 | 9.8; 10.9 | 2,614; 2,136 |
+| The process's own queue is kept to a second | 7.5 | 7.9 | 2,004 |
+| Queued entries keep off the shortcut, as they now do | 12.7 | 10.9 | 2,684 |
+| A call is refused while its process's oldest request for a turn in the share is a second old | 14.9 | 5.9 | 131 |
+
+**Why the last is not in.** It also refuses a burst that would have committed, which the manual promises not to do, and it fails four of `HotKeyBacklogTest`'s stories. [The options](../decisions/client/what-a-queued-turn-costs.md#shedding) are still open. The figures for users are those of 0.6.0, as no quiet machine has measured the fix of the storm.
+
+**Test.** [The tests that had been eased](../changed-tests/the-abort-storm.md#restored) are back as expected failures. They show the backlog and the late refusals. The lost capacity shows in `peak --scale 0.25 --gateways 3 --fault overload`.

@@ -41,7 +41,7 @@ async function slowCluster() {
   };
 }
 
-test('overload waits in the process and is refused there, and the cluster stays busy and quick', async () => {
+async function overloadAndDrainFor(seconds: number) {
   const cluster = await slowCluster();
   await cluster.offer(2, 2);
   await cluster.offer(10, 8);
@@ -56,12 +56,18 @@ test('overload waits in the process and is refused there, and the cluster stays 
     expect(outcome).toMatchObject({ status: 'refused', reason: 'overloaded' });
   }
 
-  // The process has kept two thirds of a deadline's work, and half of the capacity is free for that.
-  await cluster.offer(2, 14);
+  await cluster.offer(2, seconds);
   cluster.outcomes.length = 0;
   await cluster.offer(2, 1);
   expect(cluster.outcomes.map(({ status }) => status)).toEqual(Array(100).fill('committed'));
-});
+}
+
+// The process keeps two thirds of a deadline's work, and half of the capacity is then free for that.
+test('overload waits in the process and is refused there, and the cluster stays busy and quick', () =>
+  overloadAndDrainFor(14));
+
+// journal/bugs/an-overload-costs-more-than-before.md
+test.fails('and what it leaves is worked off in five seconds', () => overloadAndDrainFor(5));
 
 test('new calls wait in the process while the gateway is behind with its probes', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One process keeps far more calls in progress than a share has keys, and each run picks any two of them. */
 class CrowdedShareTest extends ClientStory {
@@ -42,7 +43,17 @@ class CrowdedShareTest extends ClientStory {
 
     @Test
     void aShareThatIsWantedTooOftenRefusesItsNewcomersInGoodTime() {
-        for (int round = 0; round < 800; round++) {
+        assertRefusalsWithin(800);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andItDoesSoWithinFourSeconds() {
+        assertRefusalsWithin(400);
+    }
+
+    private void assertRefusalsWithin(int rounds) {
+        for (int round = 0; round < rounds; round++) {
             keepInProgress(inProgress + KEYS, 1);
         }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
 class OverloadTest extends ClientStory {
@@ -48,8 +49,19 @@ class OverloadTest extends ClientStory {
 
     @Test
     void twiceTheCapacityKeepsTheClusterBusyWithAShortQueueThereAndTheRestIsRefusedUnrun() {
+        // The process keeps two thirds of a deadline's work, and half of the capacity is then free for that.
+        offerTwiceTheCapacity(7, 14);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andItIsRefusedWithinFiveSecondsAndWorkedOffInThree() {
+        offerTwiceTheCapacity(5, 3);
+    }
+
+    private void offerTwiceTheCapacity(int secondsUntilRefused, int secondsToDrain) {
         run(2, () -> start(5));
-        run(7, () -> start(20));
+        run(secondsUntilRefused, () -> start(20));
 
         committed = 0;
         run(10, () -> {
@@ -59,8 +71,7 @@ class OverloadTest extends ClientStory {
         assertThat(committed).isEqualTo(10_000);
         assertThat(failed).hasSizeGreaterThan(9_000).allMatch(OverloadTest::isOverloaded);
 
-        // The process has kept two thirds of a deadline's work, and half of the capacity is free for that.
-        run(14, () -> start(5));
+        run(secondsToDrain, () -> start(5));
         assertThat(atCluster).isEmpty();
         assertThat(bodiesRun + failed.size()).isEqualTo(started);
     }
@@ -93,6 +104,17 @@ class OverloadTest extends ClientStory {
         run(1, () -> start(9));
         failed.clear();
         run(10, () -> start(9));
+        assertThat(failed).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void refusalsStopAtOnceWithTheOverload() {
+        run(2, () -> start(5));
+        run(12, () -> start(20));
+
+        failed.clear();
+        run(3, () -> start(9));
         assertThat(failed).isEmpty();
     }
 
@@ -299,6 +321,16 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andItIsKnownForOneWithinSevenSeconds() {
+        run(2, () -> start(5));
+        capacityPerStep = 2;
+        run(7, () -> start(5));
+
+        assertThat(failed).hasSizeGreaterThan(500).allMatch(OverloadTest::isOverloaded);
+    }
+
+    @Test
     void aClusterThatMovesFarAwayIsNotTakenForAnOverloadedOneForLong() {
         run(2, () -> start(5));
         distanceMillis = 200;
@@ -313,6 +345,16 @@ class OverloadTest extends ClientStory {
 
     @Test
     void anObjectThatIsWantedTooOftenCostsOnlyItsOwnTransactions() {
+        wantAnObjectTooOften(8);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andItsLineIsWorkedOffInTwoSeconds() {
+        wantAnObjectTooOften(2);
+    }
+
+    private void wantAnObjectTooOften(int secondsToDrain) {
         List<CompletableFuture<Outcome<Integer>>> hot = new ArrayList<>();
         run(15, () -> {
             start(5);
@@ -320,7 +362,7 @@ class OverloadTest extends ClientStory {
                 hot.add(rewriteTheHotSlot());
             }
         });
-        run(8, () -> start(5));
+        run(secondsToDrain, () -> start(5));
 
         assertThat(failed).isEmpty();
         assertThat(committed).isEqualTo(started);

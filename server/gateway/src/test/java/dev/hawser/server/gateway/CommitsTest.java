@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitsTest {
     private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(100, 2_000, 3_000));
@@ -380,6 +381,16 @@ class CommitsTest {
 
     @Test
     void anOverloadedGroupIsKeptBusyAndItsQueueWithinItsBudget() {
+        overloadTheGroup(1_500);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andAfterThreeSecondsItsQueueIsShort() {
+        overloadTheGroup(599);
+    }
+
+    private void overloadTheGroup(int mostAfterThreeSeconds) {
         Set<TxId> seen = new HashSet<>();
         Deque<Attempt> queue = new ArrayDeque<>();
         int repeats = 0;
@@ -397,7 +408,7 @@ class CommitsTest {
             scene.first.take(ToGroup.class);
             scene.first.vote(queue.remove(), new Vote.Committed(Scene.START));
             unanswered += 1 - process.take(Refused.class).size();
-            assertThat(unanswered).isLessThanOrEqualTo(1_500);
+            assertThat(unanswered).isLessThanOrEqualTo(millis < 3_000 ? 1_500 : mostAfterThreeSeconds);
             scene.runMillis(1);
         }
         assertThat(repeats).isZero();

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session, or one identity, can take of a gateway. */
 class LimitsTest {
@@ -495,13 +496,23 @@ class LimitsTest {
 
     @Test
     void aSlowSpellAtTheUsualLoadIsNotTakenForOverloadUnlessItLasts() {
+        assertOnlyALastingSpellRefuses(15_000);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void andSevenSecondsAreLongEnough() {
+        assertOnlyALastingSpellRefuses(7_000);
+    }
+
+    private void assertOnlyALastingSpellRefuses(int lastingMillis) {
         var group = new QueueingGroup();
         group.takeAnAttemptEachMilli(1_000, 1_000);
         group.takeAnAttemptEachMilli(3_000, 250);
         group.takeAnAttemptEachMilli(2_000, 4_000);
         assertThat(process.take(Refused.class)).isEmpty();
 
-        group.takeAnAttemptEachMilli(15_000, 250);
+        group.takeAnAttemptEachMilli(lastingMillis, 250);
         assertThat(process.take(Refused.class)).isNotEmpty();
     }
 

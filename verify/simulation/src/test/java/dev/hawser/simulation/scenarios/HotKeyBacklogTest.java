@@ -15,11 +15,13 @@ import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Sixty processes each start five calls a second on a few hot keys, which can take about a third more. Each second of backlog
@@ -113,6 +115,16 @@ class HotKeyBacklogTest {
 
     @Test
     void anOverloadIsRefusedFairlyAndDoesNotWaitOutItsDeadline() {
+        assertThat(p99Millis(callsOfAFairlyRefusedOverload())).isLessThan(9_000);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void norDoesItWaitForHalfOfIt() {
+        assertThat(p99Millis(callsOfAFairlyRefusedOverload())).isLessThan(5_000);
+    }
+
+    private List<Call> callsOfAFairlyRefusedOverload() {
         story.cluster.network().setWeather(USUAL);
         offer(15);
 
@@ -125,12 +137,12 @@ class HotKeyBacklogTest {
                 .allMatch(call -> call.hasCommitted()
                         || (call.outcome instanceof Outcome.Refused<?> refused
                                 && refused.reason() == RefusalReason.OVERLOADED));
-        assertThat(p99Millis(calls)).isLessThan(9_000);
         assertThat(calls).filteredOn(Call::hasCommitted).hasSizeGreaterThan(8 * 360);
         assertThat(crowd.all)
                 .allSatisfy(writer -> assertThat(calls)
                         .filteredOn(call -> call.writer == writer && call.hasCommitted())
                         .hasSizeGreaterThan(20));
+        return calls;
     }
 
     @Test
@@ -148,28 +160,44 @@ class HotKeyBacklogTest {
 
     @Test
     void callersThatTryAgainAreRefusedNothingSoonAfterTheOverload() {
-        assertNoRefusalsSoonAfterAnOverload(1);
+        assertNoRefusalsSoonAfterAnOverload(1, HotKeyBacklogTest::evenKey, 3_000);
     }
 
     @Test
     void norAreCallersThatTryAgainALittleLater() {
-        assertNoRefusalsSoonAfterAnOverload(300);
+        assertNoRefusalsSoonAfterAnOverload(300, HotKeyBacklogTest::evenKey, 3_000);
     }
 
-    private void assertNoRefusalsSoonAfterAnOverload(long gapMillis) {
+    /** Only some draws put so many callers on one key that they wait for over two thirds of their deadline. */
+    @Test
+    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
+    void norAreCallersOfWhomManyWantOneKey() {
+        for (long seed = 1; seed <= 4; seed++) {
+            var keys = new Dice(seed);
+            new HotKeyBacklogTest()
+                    .assertNoRefusalsSoonAfterAnOverload(
+                            seed % 2 == 0 ? 300 : 1, caller -> keys.between(1, KEYS), 1_000);
+        }
+    }
+
+    private static int evenKey(int caller) {
+        return 1 + caller % KEYS;
+    }
+
+    private void assertNoRefusalsSoonAfterAnOverload(long gapMillis, IntUnaryOperator keyOf, long watchMillis) {
         story.cluster.network().setWeather(USUAL);
         offer(5);
         offer(10, 30);
         List<Outcome<?>> outcomes = new ArrayList<>();
         for (Writer writer : crowd.all) {
             for (int caller = 0; caller < 20; caller++) {
-                keepCalling(writer, "key" + (1 + caller % KEYS), gapMillis, outcomes);
+                keepCalling(writer, "key" + keyOf.applyAsInt(caller), gapMillis, outcomes);
             }
         }
         story.passMillis(8_000);
 
         outcomes.clear();
-        story.passMillis(3_000);
+        story.passMillis(watchMillis);
 
         assertThat(outcomes).noneMatch(Outcome.Refused.class::isInstance);
     }
