@@ -10,6 +10,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** Only a check against the share's note gives the object that turns keys into bytes and back, `KeyClass.Keys`. `find` fetches the notes of its matches, and storing a reference checks the map that made it.
 
-**Cost.** A lookup whose keys have two parts of one type takes a second round trip, with a fetch for each share. One match took 1.5 to 2.1 ms, against 0.7 to 1.0 ms, on a busy machine. Remembering the notes would spare that, but an emptied map can be given another.
+**Cost.** A lookup from Java whose keys have two parts of one type takes a second round trip, with a fetch for each share. One match took 1.5 to 2.1 ms, against 0.7 to 1.0 ms, on a busy machine. Remembering the notes would spare that, but an emptied map can be given another.
 
 **Test.** `SoughtValuesTest.aMatchGivesItsKeyOnlyInTheNotedOrder`, and `ReorderedKeysTest` for references.

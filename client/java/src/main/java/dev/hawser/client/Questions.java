@@ -10,6 +10,7 @@ import dev.hawser.ShareLocation;
 import dev.hawser.TransactionId;
 import dev.hawser.UnavailableException;
 import dev.hawser.client.collections.Ranges;
+import dev.hawser.client.collections.StoredMatch;
 import dev.hawser.client.connection.Connection;
 import dev.hawser.client.connection.Problems;
 import dev.hawser.client.connection.Requests;
@@ -24,6 +25,7 @@ import dev.hawser.client.view.Views;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.keys.KeyRanges;
+import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.lookup.SoughtValues;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.runtime.Loop;
@@ -166,7 +168,15 @@ final class Questions {
                 : Problems.toException(problem);
     }
 
+    /** Is for callers that read no key as a record, and so need no notes. */
     CompletableFuture<List<Match>> lookUp(String index, byte[] value) {
+        return hitsOf(index, value)
+                .thenApply(hits -> hits.stream()
+                        .<Match>map(hit -> new StoredMatch(hit, null))
+                        .toList());
+    }
+
+    private CompletableFuture<List<Hit>> hitsOf(String index, byte[] value) {
         InsideBody.forbidRead("find()");
         if (value.length > Fields.MAX_OBJECT_BYTES) {
             throw new IllegalArgumentException("No object can have a value of " + value.length + " bytes.");
@@ -174,7 +184,7 @@ final class Questions {
         return ifSendable(
                         List.of(index),
                         () -> ask(number -> new ToGateway.Find(number, index, Slice.of(value)), ToProcess.Hits.class))
-                .thenCompose(found -> matchNotes.addTo(found.hits()));
+                .thenApply(ToProcess.Hits::hits);
     }
 
     /** Takes one or two forms. Answers of several moments cannot be joined, so two that are too large for one request give those of the first that has any. */
@@ -182,13 +192,14 @@ final class Questions {
         if (forms.size() == 2) {
             byte[] both = SoughtValues.either(forms.get(0), forms.get(1));
             if (both.length <= Fields.MAX_OBJECT_BYTES) {
-                return lookUp(index, both);
+                return hitsOf(index, both).thenCompose(matchNotes::addTo);
             }
         }
         return forms.stream()
-                .map(form -> lookUp(index, form))
+                .map(form -> hitsOf(index, form))
                 .reduce((first, second) -> first.thenCombine(second, (some, others) -> some.isEmpty() ? others : some))
-                .orElseThrow();
+                .orElseThrow()
+                .thenCompose(matchNotes::addTo);
     }
 
     CompletableFuture<ShareLocation> locate(String name) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The one kind of {@link Match}.
  *
- * @param keyNotes its share's note on its key, or null if that could not be fetched
+ * @param keyNotes its share's note on its key, or null if that was not fetched
  */
 public record StoredMatch(Hit hit, @Nullable Pages keyNotes) implements Match {
     @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddedFields {
     private static final Map<Type, Object> SAMPLES = Map.of(
+            boolean.class,
+            true,
             String.class,
             "A",
             int.class,
@@ -54,27 +57,26 @@ final class AddedFields {
     /** Tries the constructor on made-up values, which proves nothing if it rejects them. */
     void tryOnSamples() {
         for (Component component : doubtful) {
-            Object record = sampleWithout(component);
-            if (record != null) {
-                requirePlain(component, record);
-            }
+            tryWithout(component, other -> other.property().isAdded());
+            tryWithout(component, component::equals);
         }
     }
 
-    private @Nullable Object sampleWithout(Component missing) {
+    private void tryWithout(Component tried, Predicate<Component> isMissing) {
         @Nullable Object[] arguments = new Object[shape.properties().size()];
         for (Component component : all) {
             Object sample = SAMPLES.get(component.property().type());
             arguments[component.position()] =
-                    sample == null || component.property().isAdded() ? component.whenMissing() : sample;
+                    sample == null || isMissing.test(component) ? component.whenMissing() : sample;
         }
         try {
-            Object record = shape.build(arguments);
-            var unused = missing.holdsPlainValueIn(record);
-            return record;
+            if (tried.holdsPlainValueIn(shape.build(arguments))) {
+                return;
+            }
         } catch (RuntimeException | AssertionError rejected) {
-            return null;
+            return;
         }
+        throw refusal(tried);
     }
 
     /** Checks a record that was built from these stored fields. */

@@ -14,10 +14,13 @@ import dev.hawser.SharedMap;
 import dev.hawser.StoredAs;
 import dev.hawser.Transaction;
 import dev.hawser.Update;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -102,13 +105,33 @@ class ChangedRecordsTest extends TwoProcesses {
     @Test
     void aNullIsReadIfItIsDeclaredOrNoUnknownFieldCanHoldIt() throws Exception {
         record Declared(String number, @Nullable String note) {}
-        record Dated(String number, LocalDate day, Duration stay, DayOfWeek weekday, Slot slot) {}
-        record Owned(String number, String owner) {}
-        us.run(tx -> yard.map("boxes", Owned.class).put(tx, "a", new Owned("X", "Acme")));
+        record Dated(
+                String number,
+                LocalDate day,
+                Duration stay,
+                Locale locale,
+                BigInteger grams,
+                DayOfWeek weekday,
+                Slot slot) {}
+        record Owned(String number, String owner, BigDecimal fee) {}
+        us.run(tx -> yard.map("boxes", Owned.class).put(tx, "a", new Owned("X", "Acme & Co", new BigDecimal("0.5"))));
 
         assertThat(yard.map("boxes", Declared.class).get(us.snapshot(), "a")).isEqualTo(new Declared("X", null));
         assertThat(yard.map("boxes", Dated.class).require(us.snapshot(), "a"))
                 .hasAllNullFieldsOrPropertiesExcept("number");
+    }
+
+    @Test
+    void aDefaultThatRestsOnAnotherAddedFieldIsRefusedBeforeThatIsFilled() {
+        record Hazard(
+                String number, @Added String code, @Added boolean isHazardous) {
+            @SuppressWarnings("UnusedMethod") // The mapper calls it.
+            Hazard {
+                isHazardous = isHazardous || code != null;
+            }
+        }
+
+        assertThatThrownBy(() -> yard.map("boxes", Hazard.class)).hasMessageContaining("Hazard.isHazardous");
     }
 
     @Test

@@ -118,6 +118,20 @@ class UpdateTrialTest extends TwoProcesses {
     }
 
     @Test
+    void updatesThatOverlapThePutOfTheirObjectKeepTheirOrder() {
+        for (int round = 0; round < 20; round++) {
+            String key = "new" + round;
+            var calls = List.of(
+                    us.runAsync(tx -> windows(yard).put(tx, key, new Window(1, 2))),
+                    us.runAsync(tx -> windows(yard).update(tx, key, Update.set("to", 5))),
+                    us.runAsync(tx -> windows(yard).update(tx, key, Update.set("to", 7))));
+
+            calls.forEach(call -> attempts(call.join()));
+            assertThat(windows(yard).get(us.snapshot(), key)).isEqualTo(new Window(1, 7));
+        }
+    }
+
+    @Test
     void whatItTakesStaysBlind() throws Exception {
         assertNoConflict(
                 tx -> windows(yard).update(tx, "a", Update.add("to", 1)),
