@@ -10,4 +10,4 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Fix.** In both clients, a call that has spent over half its time behind its own process's calls, is refused as `OVERLOADED` if a line has lately had to refuse others. Only commits count as served. Our first fix asked only that several calls had committed meanwhile, and `HotKeyBacklogTest` found that it still refused ten seconds after an overload had ended.
 
-**Test.** `WriteOrderTest.callsThatRunOutOfTimeBehindABacklogThatHasSlowedDownAreRefusedAsAnOverload`, and its like in `overload.test.ts`.
+**Test.** `WriteOrderTest.callsThatRunOutOfTimeBehindABacklogAreRefusedAsAnOverload`, and its like in `overload.test.ts`.

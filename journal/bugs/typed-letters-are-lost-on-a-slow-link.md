@@ -12,4 +12,4 @@ Reports: a tester. Harm: lost data. State: fixed.
 
 **Cost.** A waiting optimistic call runs more often, which its outcome's `runs` counts. A call that begins while there is no session is still refused, and its letter is taken back.
 
-**Test.** "A field that saves by" in the React example's `page.test.ts` types in Chromium at a round trip of 500 ms, also across a reconnect. "Each keystroke that is saved by" in `pending-view.test.ts` checks every key.
+**Test.** "A field that saves by" in the React example's `page.test.ts` types in Chromium at a round trip of 500 ms, also across a reconnect. Only the case with the reconnect failed before the fix. "Each keystroke shows at once and stays" in `pending-orders.test.ts` holds calls back on purpose, and failed with and without a read.

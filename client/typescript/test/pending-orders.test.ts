@@ -264,3 +264,42 @@ test.for([
     expect(views.at(-1)).toMatchObject({ count: wins ? 2 : 1, queued: wins ? ['a', 'b'] : ['b'] });
   },
 );
+
+// journal/bugs/typed-letters-are-lost-on-a-slow-link.md
+test.for([false, true])('each keystroke shows at once and stays, with a read of its entry: %s', async (reads) => {
+  const { gateway, hawser, yard } = await ScriptedGateway.start();
+  const lengths: number[] = [];
+  hawser.liveQuery(
+    (now) => yard.get(now, 'text')?.length ?? 0,
+    (length) => lengths.push(length!),
+  );
+
+  // While no further probe is answered, calls wait for room before their bodies run.
+  await gateway.pulseFor(gateway.lastProbe);
+  const calls = [];
+  for (let length = 1; length <= 12; length++) {
+    void hawser.tryTransact((tx) => yard.put(tx, `other${length}`, ''));
+    let runs = 0;
+    const save = (tx: Transaction) => {
+      if (reads) yard.get(tx, 'text');
+      yard.put(tx, 'text', 'x'.repeat(length));
+      return ++runs;
+    };
+    calls.push(hawser.tryTransact(save, { optimistic: true }).then((outcome) => ({ outcome, runs })));
+    await vi.advanceTimersByTimeAsync(0);
+    expect(lengths.at(-1)).toBe(length);
+    await vi.advanceTimersByTimeAsync(60);
+  }
+  for (let answered = 0; answered < 24; answered++) {
+    await gateway.pulseFor(gateway.lastProbe);
+    const [{ id, parts }, time] = [gateway.sent('submit')[answered]!, 101 + answered];
+    await gateway.commit(id, time);
+    await gateway.entryOf(id, 1, time, ...parts[0]!.writes);
+    await gateway.endFrame(time, gateway.lastProbe);
+  }
+
+  for (const { outcome, runs } of await Promise.all(calls))
+    expect(outcome).toMatchObject({ status: 'committed', value: runs, runs });
+  expect(lengths).toEqual([...lengths].sort((one, other) => one - other));
+  expect(yard.get(hawser.snapshot(), 'text')).toHaveLength(12);
+});

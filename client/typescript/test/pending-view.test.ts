@@ -1,4 +1,3 @@
-import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 import type { Hawser, ReadContext, Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
@@ -82,49 +81,6 @@ test('blind writes show once, and not at all if a guard is false', async () => {
 
   expect(new Set(shown)).toEqual(new Set(['0  ', '1 a a']));
 });
-
-// journal/bugs/typed-letters-are-lost-on-a-slow-link.md
-test.for(['put', 'update', 'rewrite'] as const)(
-  'each keystroke that is saved by %s shows at once, and stays',
-  async (way) => {
-    const [page, proxy] = await cluster.connectByProxy();
-    const office = await cluster.connect();
-    const notesOf = async (hawser: Hawser) =>
-      (await hawser.create(`pending/typed-${way}`))
-        .map<{ text: string; seen: number }>('notes')
-        .withShape({ text: 'string', seen: 'number' });
-    const [notes, officeNotes] = [await notesOf(page), await notesOf(office)];
-    await page.transact((tx) => notes.put(tx, 'n', { text: '', seen: 0 }));
-    const lengths = record(page, (now) => notes.require(now, 'n').text.length);
-    const save = (tx: Transaction, text: string) => {
-      if (way === 'update') notes.update(tx, 'n', { set: { text } });
-      else notes.put(tx, 'n', { seen: way === 'put' ? 0 : notes.require(tx, 'n').seen, text });
-    };
-
-    // While no probe is answered, calls wait for room before their bodies run.
-    const calls = [];
-    proxy.hold('toGateway');
-    for (let length = 1; length <= 12; length++) {
-      const other = page.transact((tx) => notes.put(tx, `other${length}`, { text: '', seen: 0 }));
-      const lastRun = { number: 0 };
-      const typed = page.tryTransact((tx) => (save(tx, 'x'.repeat(length)), ++lastRun.number), optimistic);
-      calls.push(
-        other,
-        typed.then((outcome) =>
-          expect(outcome).toMatchObject({ status: 'committed', value: lastRun.number, runs: lastRun.number }),
-        ),
-      );
-      await microtasks();
-      expect(lengths.at(-1)).toBe(length);
-      if (length === 1) await office.transact((tx) => void officeNotes.update(tx, 'n', { set: { seen: 1 } }));
-      await sleep(50);
-    }
-    proxy.heal();
-    await Promise.all(calls);
-
-    expect(lengths).toEqual([...lengths].sort((one, other) => one! - other!));
-  },
-);
 
 test('a filtered list tests only what has changed, and is quiet about the rest', async () => {
   const { hawser, share } = await planner('pending/d');

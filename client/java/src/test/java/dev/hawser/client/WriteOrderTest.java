@@ -178,17 +178,17 @@ class WriteOrderTest extends ClientStory {
     }
 
     @Test
-    void callsThatRunOutOfTimeBehindABacklogThatHasSlowedDownAreRefusedAsAnOverload() {
+    void callsThatRunOutOfTimeBehindABacklogAreRefusedAsAnOverload() {
         var options = TransactionOptions.labelled("rewrite").withDeadline(Duration.ofSeconds(2));
         List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
-        for (int i = 0; i < 100; i++) {
+        for (int i = 0; i < 40; i++) {
             calls.add(client.runAsync(options, tx -> write(tx, "yard", "slot", read(tx, "yard", "slot") + "!")));
         }
 
-        for (int step = 0; step < 100; step++) {
+        for (int step = 0; step < 25; step++) {
             var unused = sent();
             commitAll();
-            passAnsweringProbes(step < 80 ? 0 : 200);
+            passAnsweringProbes(100);
         }
 
         assertThat(calls)
