@@ -1,6 +1,6 @@
 # What Python takes for the cluster's word
 
-**The problem.** Testers found eleven ways in which the package took something else for a verdict: a proxy's page, another process's answer, an exception of the token function, and silence. It had a list of the failures that pass, and believed all others.
+**The problem.** Testers found many ways in which the package took something else for a verdict: a proxy's page, another process's answer, an exception of the token function, and silence. It had a list of the failures that pass, and believed all others.
 
 **The rule.** Only a gateway's answer to this very request is a verdict. Anything else is repeated until the deadline, and a commit is then resolved.
 
