@@ -34,10 +34,10 @@ public final class Mirror {
 
     public static void main(String[] arguments) throws SQLException, IOException {
         if (arguments.length != 2 && arguments.length != 4) {
-            System.err.println(
-                    "Give the gateways and the database, as in: port-1:7400 'jdbc:postgresql://db/billing?user=billing'\n"
-                            + "For a secured cluster, add the files of the authority and of the token.\n"
-                            + "With - for the gateways, it reads the lines of 'hawser changes'.");
+            System.err.println("""
+                    Give the gateways and the database, as in: port-1:7400 'jdbc:postgresql://db/billing?user=billing'
+                    For a secured cluster, add the files of the authority and of the token.
+                    With - for the gateways, it reads the lines of 'hawser changes'.""");
             System.exit(2);
         }
         try (Connection database = DriverManager.getConnection(arguments[1])) {

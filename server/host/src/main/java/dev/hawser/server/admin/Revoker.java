@@ -144,16 +144,19 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
                     .map(ServerEntry::id)
                     .collect(Collectors.partitioningBy(server -> holds(replies.get(server), revocation)));
             List<Integer> silent = gateways.getOrDefault(false, List.of());
+            List<Integer> keeping = gateways.getOrDefault(true, List.of());
             answer.fail(new Problem(
                     Problem.Code.UNAVAILABLE,
-                    ("the directory does not answer, so the revocation is not recorded yet. Gateways %s enforce it all the same, and"
-                                    + " record it when the directory is back. Sessions ended: %d.%s See 'hawser status'")
+                    "the directory does not answer, so the revocation is not recorded yet.%s Sessions ended: %d.%s See 'hawser status'"
                             .formatted(
-                                    gateways.get(true),
+                                    keeping.isEmpty()
+                                            ? ""
+                                            : " Gateways %s enforce it all the same, and record it when the directory is back."
+                                                    .formatted(keeping),
                                     endedBy(revocation, replies).sessions(),
                                     silent.isEmpty()
                                             ? ""
-                                            : " Gateways %s have not confirmed that they have saved it: if they run and their disks work, repeat the command with --connect for each."
+                                            : " Gateways %s have not confirmed that they have saved it: once they run and their disks work, repeat the command with --connect for each."
                                                     .formatted(silent))));
         }));
     }

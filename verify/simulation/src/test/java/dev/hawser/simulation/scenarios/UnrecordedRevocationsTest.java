@@ -39,7 +39,8 @@ class UnrecordedRevocationsTest {
         story.gateway().disk().setAilment(SimulatedDisk.Ailment.FULL);
 
         assertThat(revokeAnn(Revocation.FOREVER, 1_000))
-                .contains("Gateways [] enforce", "Gateways [" + story.gateway().id() + "] have not confirmed");
+                .doesNotContain("enforce it")
+                .contains("Gateways [" + story.gateway().id() + "] have not confirmed");
     }
 
     private void killTheDirectory() {
