@@ -12,4 +12,6 @@ Reports: issue 78. Harm: hang. State: fixed.
 
 **Cost.** A client of 0.4.0 is refused at its first request, and not at its hello.
 
+**Trial.** Three real servers with two groups went from 0.6.0 to this release, one of them back and forth. TypeScript clients of 0.5.0, 0.6.0 and 0.7.0, the Python package of 0.6.0 and HTTP committed across two shares meanwhile. None of 3,566 calls failed, nor any of 4,924 in a run with three kills and a pause. A continuous backup that 0.6.0 had begun went on, and restored every count. Each ran once, and no older Java library took part.
+
 **Test.** `SessionsTest.theFurtherSessionsOfTypeScriptsRelease050AreServedThoughTheyOfferOnlyVersion8` and `aMainSessionOfVersion8IsStillRefused`.

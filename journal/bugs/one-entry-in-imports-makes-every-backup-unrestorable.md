@@ -12,6 +12,6 @@ Reports: issue 78. Harm: lost data. State: fixed.
 
 **What is left.** Backups of format 5 have only the notes, so a forged one there restores its own share closed.
 
-**Cost.** Backups have format 6, which 0.6.0 cannot read. A continuous backup logs the closed shares' ids whenever they change. Only the notes of shares that are not known to be open are read.
+**Cost.** Backups have format 6, which 0.6.0 cannot read. A continuous backup logs the closed shares' ids whenever they change. Only the notes of shares that are not known to be open are read. On a busy machine, a backup of 400,000 objects took 2.0 to 2.9 s against 2.3 to 3.1 s, and one of 100 about a second with both.
 
 **Test.** `LoadNoteTest`, and `ForgedNotesTest`, which is seeded.
