@@ -21,6 +21,9 @@ final class Deletes {
     /** Sorting so many bytes of keys into the tree takes a few milliseconds. */
     private static final int MAX_QUEUED_BYTES = 256 << 10;
 
+    /** What an entry takes of a tree whose nodes are a third full, apart from its key. */
+    static final int BYTES_IN_A_TREE = 48;
+
     private static final int MAX_PROBES = 32;
     private static final int PLACE_BITS = 20;
     private static final int PLACE_MASK = (1 << PLACE_BITS) - 1;
@@ -57,6 +60,7 @@ final class Deletes {
     private int entries;
     private int size;
     private long keyBytes;
+    private long treeKeyBytes;
     private long releasedBytes;
     private @Nullable Visitor onLeavingQueue;
 
@@ -65,7 +69,18 @@ final class Deletes {
     }
 
     long heldBytes() {
+        long inQueue = queue.length + (long) Integer.BYTES * (table.length - NO_TABLE.length);
+        long inTree = (long) BYTES_IN_A_TREE * tree.size() + keyBytesInATree(treeKeyBytes);
+        return Math.max(leastBytes(), inQueue + inTree);
+    }
+
+    long leastBytes() {
         return (long) ShareObjects.HELD_BYTES_PER_ENTRY * size + keyBytes;
+    }
+
+    /** The inner nodes have some of the keys again. */
+    static long keyBytesInATree(long keyBytes) {
+        return keyBytes + keyBytes / 8;
     }
 
     /** Returns about how much it has left to frozen trees so far. */
@@ -133,7 +148,7 @@ final class Deletes {
             rebuild(bytes);
         }
         if ((head < tail && time < tailTime) || !tryEnqueue(key, from, to, hash, time)) {
-            tree.put(keyOf(key, from, to), time, true);
+            addToTree(keyOf(key, from, to), time);
         }
     }
 
@@ -166,8 +181,14 @@ final class Deletes {
         return latest;
     }
 
+    private void addToTree(Key key, long time) {
+        tree.put(key, time, true);
+        treeKeyBytes += key.length();
+    }
+
     private void removeFromTree(Key key) {
         if (tree.remove(key) != null) {
+            treeKeyBytes -= key.length();
             noteRemoved(key.length());
             releasedBytes += ShareObjects.heldBytes(key.length(), 0) + ShareObjects.COPIED_BYTES_PER_WRITE;
         }
@@ -220,7 +241,7 @@ final class Deletes {
 
     private void sort(byte[] records, int record) {
         if (timeAt(records, record) != VOID) {
-            tree.put(keyOf(records, record + KEY, endOf(records, record)), timeAt(records, record), true);
+            addToTree(keyOf(records, record + KEY, endOf(records, record)), timeAt(records, record));
             leave(records, record);
         }
     }

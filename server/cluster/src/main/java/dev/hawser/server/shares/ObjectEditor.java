@@ -30,6 +30,12 @@ public final class ObjectEditor implements Workspace {
     /** Bringing so many pages' times into the tree takes a few milliseconds. */
     private static final int MAX_LAGGING = 8192;
 
+    /** What a page or an object apart takes beyond its array's content and its key: the array's header, and a place in a tree. */
+    private static final int BYTES_PER_ARRAY = 24 + Deletes.BYTES_IN_A_TREE;
+
+    /** A number that has once been used keeps its place among the pages, and may have one in each list of numbers. */
+    private static final int BYTES_PER_NUMBER = 32;
+
     /** All shares use these for their pages' numbers, so the collector has no object to visit for each page. */
     private static final Integer[] BOXED = IntStream.range(0, 1 << 12).boxed().toArray(Integer[]::new);
 
@@ -51,6 +57,10 @@ public final class ObjectEditor implements Workspace {
 
     private int size;
     private long releasedBytes;
+
+    /** What its pages, its objects apart and their trees take. Each is counted when it is made, and not guessed from what it holds. */
+    private long arrayBytes;
+
     private long stamp;
     private long frozenStamp;
     private long caughtUpStamp;
@@ -119,8 +129,10 @@ public final class ObjectEditor implements Workspace {
     /** Returns a copy in which writes can be tried out, in constant time. */
     public ObjectEditor fork() {
         frozenStamp = stamp++;
-        return new ObjectEditor(
+        var fork = new ObjectEditor(
                 tree.freeze().edit(), pages.copy(), apart.freeze().edit(), size, frozenStamp, recordsPerPage, true);
+        fork.arrayBytes = arrayBytes;
+        return fork;
     }
 
     @Override
@@ -291,6 +303,7 @@ public final class ObjectEditor implements Workspace {
         Page.setObject(page, index, object, from, to);
         if (to - from > Page.MAX_OBJECT_BYTES) {
             apart.put(Page.key(page, index), Arrays.copyOfRange(object, from, to));
+            arrayBytes += bytesOf(keyBytes, to - from);
         }
     }
 
@@ -337,6 +350,7 @@ public final class ObjectEditor implements Workspace {
     private void releaseIfApart() {
         if (isPresent && Page.isApart(page, index)) {
             releasedBytes += ShareObjects.heldBytes(keyBytes, objectBytes());
+            arrayBytes -= bytesOf(keyBytes, objectBytes());
             apart.remove(Page.key(page, index));
         }
     }
@@ -361,7 +375,9 @@ public final class ObjectEditor implements Workspace {
                 makeRoom(key, length);
                 return;
             }
-            int gap = isInOrder ? Math.min(spare, 3 * (others + needed)) : others / 8;
+            // The last gap may never be filled, so it is small beside the whole share.
+            long gapInOrder = Math.min(Math.min(spare, 3 * (others + needed)), arrayBytes / 8);
+            int gap = isInOrder ? (int) gapInOrder : others / 8;
             // Neighbours mostly have one size, so a gap that is no multiple of it would be wasted.
             rebuild(others + needed + gap - gap % needed);
         }
@@ -469,8 +485,12 @@ public final class ObjectEditor implements Workspace {
         releasedBytes += Page.stamp(replaced) <= frozenStamp ? replaced.length : 0;
         int number = Page.number(replaced);
         if (number == 0) {
+            arrayBytes += freeNumbers.count > 0 ? 0 : BYTES_PER_NUMBER;
             number = freeNumbers.count > 0 ? freeNumbers.pop() : pages.nextNumber();
             tree.put(Page.bound(fresh), boxed(number));
+            arrayBytes += bytesOf(Page.boundBytes(fresh), fresh.length);
+        } else {
+            arrayBytes += fresh.length - replaced.length;
         }
         pages.set(number, fresh);
         mark(fresh, number, Page.stamp(replaced));
@@ -493,11 +513,21 @@ public final class ObjectEditor implements Workspace {
 
     private void drop() {
         tree.remove(Page.bound(page));
+        arrayBytes -= bytesOf(Page.boundBytes(page), page.length);
         releasedBytes += Page.stamp(page) <= frozenStamp ? page.length : 0;
         pages.set(Page.number(page), Page.NONE);
         freeNumbers.push(Page.number(page));
 
         page = Page.NONE;
+    }
+
+    private static long bytesOf(int keyBytes, int contentBytes) {
+        return BYTES_PER_ARRAY + Deletes.keyBytesInATree(keyBytes) + ShareObjects.withWaste(contentBytes);
+    }
+
+    /** Returns how much of the heap it takes beyond what an empty one does. It may be asked while another thread makes changes. */
+    long takenBytes() {
+        return arrayBytes + byHash.grownBytes();
     }
 
     /** Returns the size of the pages that it has left to frozen tables so far. */

@@ -22,6 +22,11 @@ final class PageIndex {
         return size;
     }
 
+    /** Returns how much larger it is than an empty one. */
+    long grownBytes() {
+        return (long) Long.BYTES * (entries.length - LEAST_LENGTH);
+    }
+
     /** Returns the place of the first entry with the hash, or -1. */
     int first(int hash) {
         return search(entries, homeOf(hash, entries), hash);

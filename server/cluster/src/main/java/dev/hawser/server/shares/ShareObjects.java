@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * single keys, and read the numbers that sum it up. Any thread may read a {@link ShareImage} at any time, so whatever changes it holds its lock.
  */
 public final class ShareObjects implements ShareView {
+    /** What even an empty one takes, which {@link #heldBytes()} leaves out. */
+    public static final int OWN_BYTES = 1000;
+
     /** Its time, slot and entry in the index, and its part of its page's gap and of the tree. */
     static final int HELD_BYTES_PER_ENTRY = 80;
 
@@ -68,12 +71,16 @@ public final class ShareObjects implements ShareView {
         return new ShareObjects(RECORDS_PER_LARGE_PAGE);
     }
 
-    /** Returns about how much of the heap an object of this length takes in a share. An absent one has the length -1. */
+    /** Returns the least that an object of this length counts in a share. An absent one has the length -1. */
     public static long heldBytes(int keyBytes, int objectBytes) {
         if (objectBytes < 0) {
             return 0;
         }
-        return HELD_BYTES_PER_ENTRY + keyBytes + (objectBytes > LARGE_OBJECT_BYTES ? 2L : 1L) * objectBytes;
+        return HELD_BYTES_PER_ENTRY + keyBytes + withWaste(objectBytes);
+    }
+
+    static long withWaste(int arrayBytes) {
+        return (arrayBytes > LARGE_OBJECT_BYTES ? 2L : 1L) * arrayBytes;
     }
 
     /** Returns about how much of the heap it has let go of so far. A frozen copy keeps alive what it had of that. */
@@ -81,9 +88,17 @@ public final class ShareObjects implements ShareView {
         return releasedBytes + objects.releasedBytes() + deletes.releasedBytes();
     }
 
-    /** Returns about how much of the heap its objects and remembered deletes take. */
+    /**
+     * Returns how much of the heap its objects and remembered deletes take at most. The objects count as their pages do, if those take more
+     * than the sum of {@link #heldBytes(int, int)}, as they may once objects have shrunk or gone.
+     */
     public long heldBytes() {
-        return objectBytes + deletes.heldBytes();
+        return Math.max(objectBytes, objects.takenBytes()) + deletes.heldBytes();
+    }
+
+    /** Returns what its objects and deletes count one by one. That is the same in every copy, however its pages lie. */
+    public long leastBytes() {
+        return objectBytes + deletes.leastBytes();
     }
 
     /** Returns the part of {@link #heldBytes()} that the remembered deletes take. */

@@ -111,7 +111,7 @@ class ShareObjectsTest {
             Key key = key(random.nextInt(keyCount));
             assertThat(share.lastWriteOf(key)).isEqualTo(twin.lastWriteOf(key));
             assertThat(share.horizon()).isEqualTo(twin.horizon());
-            assertThat(share.heldBytes()).isEqualTo(twin.heldBytes());
+            assertThat(share.leastBytes()).isEqualTo(twin.leastBytes());
         }
         readers.forEach(ShareObjectsTest::readToEnd);
     }
@@ -269,7 +269,7 @@ class ShareObjectsTest {
         ShareCopy copy = share.freeze();
         var expected = new TreeMap<>(objects);
         var expectedTimes = new TreeMap<>(times);
-        long heldBytes = share.heldBytes();
+        long leastBytes = share.leastBytes();
         return () -> {
             checkHolds(copy.objects(), expected);
             var loaded = new ShareObjects();
@@ -277,7 +277,7 @@ class ShareObjectsTest {
             checkHolds(loaded.objects(), expected);
             expectedTimes.forEach(
                     (key, at) -> assertThat(loaded.lastWriteOf(key)).isEqualTo(at));
-            assertThat(loaded.heldBytes()).isEqualTo(heldBytes);
+            assertThat(loaded.leastBytes()).isEqualTo(leastBytes);
         };
     }
 

@@ -13,6 +13,7 @@ import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,6 +59,63 @@ class QuotasTest {
             scratch.delete(tx, "c");
         });
         assertCommits(tx -> scratch.put(tx, "d", "x".repeat(500)));
+    }
+
+    @Test
+    void theKeysThatAShareHasLatelyLostCountBeyondAQuarterOfItsSize() {
+        set(Quota.ofShares("*0", 100_000, 0));
+        int round = 0;
+        while (replacesResults(round - 1, round)) {
+            assertThat(++round).as("rounds of 20 KB of new keys").isLessThan(7);
+        }
+
+        assertThat(round).isGreaterThan(3);
+        assertThat(replacesResults(round - 1, round - 2))
+                .as("a return to keys that it remembers")
+                .isTrue();
+        story.passMillis(90_000);
+        assertThat(replacesResults(round - 2, round))
+                .as("once it has forgotten them")
+                .isTrue();
+    }
+
+    private boolean replacesResults(int last, int next) {
+        Outcome<?> outcome = run(tx -> {
+            for (int i = 0; i < 20; i++) {
+                scratch.delete(tx, last + "/" + i + "x".repeat(900));
+                scratch.put(tx, next + "/" + i + "x".repeat(900), "");
+            }
+        });
+        if (outcome instanceof Outcome.Refused<?> refused) {
+            assertThat(refused.reason()).isEqualTo(RefusalReason.QUOTA);
+            return false;
+        }
+        assertThat(outcome).isInstanceOf(Outcome.Committed.class);
+        return true;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 30000", "false, 30000", "true, 3000", "false, 3000"})
+    void aBurstFillsASizeAndNoMore(boolean isAcrossGroups, int bytesEach) {
+        set(Quota.ofShares("*0", 100_000, 0));
+        List<CompletableFuture<? extends Outcome<?>>> burst = new ArrayList<>();
+        for (int i = 0; i < 60; i++) {
+            String key = "k" + i;
+            burst.add(client.hawser().runAsync(tx -> {
+                scratch.put(tx, key, "x".repeat(bytesEach));
+                if (isAcrossGroups) {
+                    yard.put(tx, key, "");
+                }
+            }));
+        }
+        List<Outcome<?>> outcomes = burst.stream().<Outcome<?>>map(story::await).toList();
+
+        assertThat(outcomes.stream().filter(Outcome.Committed.class::isInstance).count() * bytesEach)
+                .isBetween(80_000L, 100_000L);
+        assertThat(outcomes)
+                .filteredOn(outcome -> !(outcome instanceof Outcome.Committed))
+                .allMatch(outcome ->
+                        outcome instanceof Outcome.Refused<?> refused && refused.reason() == RefusalReason.QUOTA);
     }
 
     @Test

@@ -38,6 +38,9 @@ final class HeldShare {
     /** Even the smallest copy takes a few messages, and makes a process wait. */
     private static final int LEAST_COST_OF_COPY_BYTES = 64 << 10;
 
+    /** What it takes without objects and entries: itself, its tap, its window, its frozen base, and its places in the hub's tables. */
+    private static final int OWN_BYTES = ShareObjects.OWN_BYTES + 1400;
+
     private final RecentSteps.@Nullable Chain chain;
     private ShareTap tap;
     private long firstIndex;
@@ -311,9 +314,10 @@ final class HeldShare {
         return earlyBytes + tail.byteCount();
     }
 
-    /** Returns about how much of the heap the base takes. Tails have a budget of their own. */
+    /** Returns about how much of the heap it takes, but for what grows with its entries. Tails have a budget of their own. */
     long baseBytes() {
-        return base != null ? base.heldBytes() : objects != null ? objects.heldBytes() : 0;
+        long objectBytes = base != null ? base.heldBytes() : objects != null ? objects.heldBytes() : 0;
+        return OWN_BYTES + tail.leastBytes() + objectBytes;
     }
 
     void discard() {

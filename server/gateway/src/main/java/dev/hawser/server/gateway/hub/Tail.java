@@ -18,10 +18,13 @@ final class Tail {
     /** A usual tail gets as much room again, so that each byte is moved about once. A larger one gets half. */
     private static final int MOST_DOUBLED_BYTES = 1 << 20;
 
-    private byte[] bytes = new byte[0];
+    private static final byte[] NO_BYTES = {};
+    private static final long[] NO_INDEX = {0};
+
+    private byte[] bytes = NO_BYTES;
 
     /** See {@link Entries}. */
-    private long[] index = new long[1];
+    private long[] index = NO_INDEX;
 
     private int from;
     private int to;
@@ -44,7 +47,14 @@ final class Tail {
 
     void dropFirst(int count) {
         from += count;
-        if (bytes.length > MIN_BYTES && byteCount() < bytes.length / 4) {
+        if (from == to && bytes.length > 0) {
+            releasedBytes += heldBytes();
+            bytes = NO_BYTES;
+            index = NO_INDEX;
+            from = 0;
+            to = 0;
+            endOffset = 0;
+        } else if (bytes.length > MIN_BYTES && byteCount() < bytes.length / 4) {
             move(0);
         }
     }
@@ -56,6 +66,11 @@ final class Tail {
     /** Returns the size of its arrays, all of which stay in the heap for as long as any of their entries does. */
     long heldBytes() {
         return bytes.length + (long) index.length * Long.BYTES;
+    }
+
+    /** Returns what its arrays take however few entries they have. An empty tail has none. */
+    int leastBytes() {
+        return bytes.length == 0 ? 0 : MIN_BYTES + COLUMNS * MIN_ENTRIES * Long.BYTES;
     }
 
     /** Returns the size of all the arrays that it has moved out of. */

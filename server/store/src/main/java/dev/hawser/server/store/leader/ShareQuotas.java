@@ -4,11 +4,14 @@ import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.GrowthLimits;
+import dev.hawser.server.store.log.ShareRoom;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Holds a leader's shares to the sizes of their quotas, and keeps a little room for leases while the cluster is full. */
 final class ShareQuotas implements GrowthLimits {
@@ -21,7 +24,7 @@ final class ShareQuotas implements GrowthLimits {
     private static final int MOST_CACHED = 1 << 16;
 
     private final GroupContext context;
-    private final IntToLongFunction bytesOf;
+    private final IntFunction<ShareObjects> objectsOf;
     private final Map<Integer, Long> reservedByShare = new HashMap<>();
     private long reservedBytes;
     private IntMap<Long> limits = new IntMap<>();
@@ -29,9 +32,9 @@ final class ShareQuotas implements GrowthLimits {
     private Quotas quotas = Quotas.NONE;
     private boolean limitAnyShare;
 
-    ShareQuotas(GroupContext context, IntToLongFunction bytesOf) {
+    ShareQuotas(GroupContext context, IntFunction<ShareObjects> objectsOf) {
         this.context = context;
-        this.bytesOf = bytesOf;
+        this.objectsOf = objectsOf;
     }
 
     /** Takes in the latest quotas, before each batch. */
@@ -57,9 +60,9 @@ final class ShareQuotas implements GrowthLimits {
     }
 
     @Override
-    public long roomIn(int share) {
+    public @Nullable ShareRoom roomIn(int share) {
         long limit = limitAnyShare ? limitOf(share) : 0;
-        return limit == 0 ? Long.MAX_VALUE : Math.max(0, limit - bytesOf.applyAsLong(share));
+        return limit == 0 ? null : new ShareRoom(limit, objectsOf.apply(share));
     }
 
     private long limitOf(int share) {

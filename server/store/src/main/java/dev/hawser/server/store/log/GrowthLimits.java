@@ -1,5 +1,7 @@
 package dev.hawser.server.store.log;
 
+import org.jspecify.annotations.Nullable;
+
 /** How far a leader lets shares grow. It is policy, and can only ask for a no, or spare a lease the no of a full cluster. */
 public interface GrowthLimits {
     GrowthLimits NONE = new GrowthLimits() {
@@ -9,8 +11,8 @@ public interface GrowthLimits {
         }
 
         @Override
-        public long roomIn(int share) {
-            return Long.MAX_VALUE;
+        public @Nullable ShareRoom roomIn(int share) {
+            return null;
         }
 
         @Override
@@ -21,8 +23,9 @@ public interface GrowthLimits {
 
     boolean limitAnyShare();
 
-    /** Returns by how many bytes the share may still grow, which is not negative. */
-    long roomIn(int share);
+    /** Returns null if the share has no limit. */
+    @Nullable
+    ShareRoom roomIn(int share);
 
     /** Tells whether taking a lease may grow the share by so much, though the cluster is full. */
     boolean tryTakeFromLeaseReserve(int share, long bytes);

@@ -55,6 +55,7 @@ public final class Rehearsal {
     private final IntFunction<ShareView> shares;
     private final boolean estimates;
     private GrowthLimits limits = GrowthLimits.NONE;
+    private GrowthUnderWay underWay = new GrowthUnderWay(() -> 0);
     private boolean isAnyShareLimited;
     private long rehearsedBytes;
     private boolean growthForbidden;
@@ -72,9 +73,11 @@ public final class Rehearsal {
         growthForbidden = true;
     }
 
-    public void limitGrowth(GrowthLimits given) {
+    public void limitGrowth(GrowthLimits given, GrowthUnderWay ofTheTerm) {
         limits = given;
+        underWay = ofTheTerm;
         isAnyShareLimited = given.limitAnyShare();
+        underWay.beginAttempt();
     }
 
     /** Returns false only if a plain attempt is sure to have room. */
@@ -82,6 +85,7 @@ public final class Rehearsal {
         if (growthForbidden || !isAnyShareLimited) {
             return growthForbidden;
         }
+        underWay.beginAttempt();
         for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
             long mostBytes = 0;
             for (int write = attempts.firstWrite(part); write < attempts.itemsThrough(part); write++) {
@@ -89,7 +93,7 @@ public final class Rehearsal {
                         attempts.keyEnd(write) - attempts.keyStart(write),
                         attempts.writeEnd(write) - attempts.writeStart(write) + Growth.COUNTER_BYTES);
             }
-            if (mostBytes > limits.roomIn(attempts.share(part))) {
+            if (!tryExpect(attempts.share(part), mostBytes)) {
                 return true;
             }
         }
@@ -104,11 +108,20 @@ public final class Rehearsal {
                         ? ORDER_BYTES + ShareObjects.heldBytes(0, write.fieldBytes())
                         : ShareObjects.heldBytes(write.key().length(), Growth.bytesOf(write));
             }
-            if (mostBytes > limits.roomIn(part.share())) {
+            if (!tryExpect(part.share(), mostBytes)) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Expects the share to grow by so much at most, unless it may lack the room. */
+    private boolean tryExpect(int share, long mostBytes) {
+        ShareRoom room = limits.roomIn(share);
+        if (room != null) {
+            underWay.expect(share, mostBytes);
+        }
+        return room == null || room.isAmpleFor(mostBytes, underWay.in(share));
     }
 
     /**
@@ -117,6 +130,7 @@ public final class Rehearsal {
      * @param fedBytes the size of the entries that this batch has made
      */
     public @Nullable Obstacle tryOut(Attempt attempt, int fedBytes) {
+        underWay.beginAttempt();
         int places = 0;
         int patches = 0;
         boolean mayGrow = false;
@@ -180,6 +194,7 @@ public final class Rehearsal {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
         long grownBytes = 0;
         int leasing = 0;
+        underWay.beginAttempt();
         for (Part part : attempt.parts()) {
             ShareView share = shares.apply(part.share());
             var copy = new Trial(share.copyOfObjects());
@@ -194,18 +209,28 @@ public final class Rehearsal {
                     return Obstacle.lasting(Denial.Reason.OBJECT_TOO_LARGE, part.share(), write.key());
                 }
             }
+            ShareRoom room = limits.roomIn(part.share());
             long partBytes = 0;
+            long deleteBytes = 0;
             // Archiving is a way to make room.
             copy.changed.remove(SealNote.KEY);
             for (Key key : copy.changed) {
                 if (LeaseNote.KEYS.contains(key) && copy.objects.sizeOf(key) >= 0) {
                     leasing = part.share();
                 }
-                partBytes += ShareObjects.heldBytes(key.length(), copy.objects.sizeOf(key))
-                        - ShareObjects.heldBytes(key.length(), share.sizeOf(key));
+                int before = share.sizeOf(key);
+                int after = copy.objects.sizeOf(key);
+                partBytes += ShareObjects.heldBytes(key.length(), after) - ShareObjects.heldBytes(key.length(), before);
+                deleteBytes += room == null ? 0 : room.deleteBytesFor(key, before, after);
             }
-            if (partBytes > limits.roomIn(part.share())) {
-                return Obstacle.lasting(Denial.Reason.QUOTA, part.share(), Key.EMPTY);
+            if (room != null) {
+                if (!room.fits(partBytes, deleteBytes, 0)) {
+                    return Obstacle.lasting(Denial.Reason.QUOTA, part.share(), Key.EMPTY);
+                } else if (!room.fits(partBytes, deleteBytes, underWay.in(part.share()))) {
+                    // What is under way may yet be aborted, or turn out smaller.
+                    return new Obstacle(Denial.of(Denial.Reason.ABANDONED), true);
+                }
+                underWay.expect(part.share(), partBytes + deleteBytes);
             }
             grownBytes += partBytes;
         }

@@ -452,7 +452,7 @@ public final class GroupState extends GroupView {
         long deleteBytes = objects.sum(ShareObjects::deleteBytes);
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
-                heldBytes() - deleteBytes + eras.heldBytes(),
+                heldBytes() - deleteBytes + (long) ShareObjects.OWN_BYTES * shareCount() + eras.heldBytes(),
                 2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
     }
 

@@ -10,6 +10,7 @@ import dev.hawser.server.peers.Vote;
 import dev.hawser.server.safety.Findings;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.GrowthLimits;
+import dev.hawser.server.store.log.GrowthUnderWay;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.log.Rehearsal;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +69,8 @@ final class Rules {
         return command.leavesMarks() ? new Vote.Yes(time) : new Vote.Committed(time);
     }
 
-    void limitGrowth(GrowthLimits limits) {
-        rehearsal.limitGrowth(limits);
+    void limitGrowth(GrowthLimits limits, GrowthUnderWay underWay) {
+        rehearsal.limitGrowth(limits, underWay);
     }
 
     boolean mayStopGrowth(PlainAttempts attempts, int attempt) {

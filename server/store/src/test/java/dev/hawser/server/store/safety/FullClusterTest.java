@@ -81,16 +81,18 @@ class FullClusterTest {
 
     @Test
     void theCountOfTheDataSurvivesACheckpointAndReturnsToWhereItWas() {
-        long before = group.state().heldBytes();
+        long before = group.state().share(ScriptedGroup.SHARE).leastBytes();
         group.commit(group.attempt(put(FREE_SLOT, 5_000), put(Key.of("slot3"), 1)));
         group.commit(group.attempt(new Change.Patch(FREE_SLOT, cargo(9_000)), new Change.Delete(Key.of("slot3"))));
-        long grown = group.state().heldBytes();
+        long grown = group.state().share(ScriptedGroup.SHARE).leastBytes();
         group.restartFromCheckpoint();
-        assertThat(group.state().heldBytes()).isEqualTo(grown).isGreaterThan(before + 9_000);
+        assertThat(group.state().share(ScriptedGroup.SHARE).leastBytes())
+                .isEqualTo(grown)
+                .isGreaterThan(before + 9_000);
 
         group.commit(group.attempt(new Change.Delete(FREE_SLOT)));
         group.apply(new Command.Forget(0, 0, group.state().last()));
-        assertThat(group.state().heldBytes()).isEqualTo(before);
+        assertThat(group.state().share(ScriptedGroup.SHARE).leastBytes()).isEqualTo(before);
     }
 
     private List<@Nullable Vote> whileFull(Attempt... attempts) {

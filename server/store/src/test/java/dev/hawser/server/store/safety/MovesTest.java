@@ -19,6 +19,7 @@ import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Member;
 import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.shares.SharePiece;
 import dev.hawser.server.store.LoneServer;
 import dev.hawser.server.store.index.Indexer;
@@ -109,11 +110,11 @@ class MovesTest {
         pass(source, target, 1);
         source.commit(source.attempt(new Change.Delete(A)));
         source.apply(new Command.Forget(0, 0, forgotten ? source.state().last() : 0));
-        long heldBytes = source.state().heldBytes();
+        long leastBytes = source.state().share(SHARE).leastBytes();
         move(source, target, 1);
 
         assertThat(target.state().share(SHARE).objectAt(A)).isNull();
-        assertThat(target.state().heldBytes()).isEqualTo(heldBytes);
+        assertThat(target.state().share(SHARE).leastBytes()).isEqualTo(leastBytes);
         assertThat(target.commit(staleReader)).isInstanceOf(Vote.No.class);
     }
 
@@ -126,7 +127,10 @@ class MovesTest {
         source.commit(source.attempt(put(Key.of("key7")), put(Key.of("key400"))));
 
         assertThat(pass(source, target, 1)).isLessThanOrEqualTo(3);
-        assertThat(target.state().heldBytes()).isEqualTo(source.state().heldBytes());
+        assertThat(target.state().moves.inTransit.values())
+                .singleElement()
+                .extracting(ShareObjects::leastBytes)
+                .isEqualTo(source.state().share(SHARE).leastBytes());
     }
 
     @Test
