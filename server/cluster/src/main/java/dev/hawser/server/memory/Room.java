@@ -1,6 +1,7 @@
 package dev.hawser.server.memory;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a server tells the others of its heap, so that they give it no replica that does not fit.
@@ -25,6 +26,15 @@ public record Room(
         return bytesPerReplica
                 + Heap.withLog(replica.objectBytes + replica.historyBytes)
                 + (hasGateway ? replica.objectBytes : 0);
+    }
+
+    /** Returns by how much more objects in one of its replicas would raise this server's data. */
+    public long costOfObjects(long bytes) {
+        return costOf(new Held(0, bytes, 0)) - bytesPerReplica;
+    }
+
+    public @Nullable Held replicaOf(int group) {
+        return replicas.stream().filter(held -> held.group == group).findFirst().orElse(null);
     }
 
     /** Tells whether data would stay below that part of the heap with so many more bytes. */

@@ -22,6 +22,9 @@ final class QuotaDenials {
         } else if (share != null && quota != null) {
             denial = denial.with(new Found(Values.utf8(
                     "the " + quota.bytesEach() + " bytes that " + quota.title() + " allows '" + share.name() + "'")));
+        } else if (share != null) {
+            denial = denial.with(new Found(Values.utf8(
+                    "the part of the cluster's memory that '" + share.name() + "' may take while it has no quota")));
         }
         return new ToProcess.Denied(denied.id(), denied.attempt(), denied.rank(), denial);
     }

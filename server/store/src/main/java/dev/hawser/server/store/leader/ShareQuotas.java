@@ -4,6 +4,7 @@ import dev.hawser.kernel.keys.IntMap;
 import dev.hawser.server.directory.Quota;
 import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.GroupContext;
 import dev.hawser.server.store.log.GrowthLimits;
@@ -21,10 +22,14 @@ final class ShareQuotas implements GrowthLimits {
     /** Whoever has filled the cluster may write only some shares, and cannot use up the reserve of the others. */
     private static final long RESERVE_BYTES_OF_A_SHARE = 256 << 10;
 
+    /** The deletes that a share remembers count beyond this part of its quota. */
+    private static final int ALLOWANCE_PARTS = 4;
+
     private static final int MOST_CACHED = 1 << 16;
 
     private final GroupContext context;
     private final IntFunction<ShareObjects> objectsOf;
+    private final ConfinedShares confined;
     private final Map<Integer, Long> reservedByShare = new HashMap<>();
     private long reservedBytes;
     private IntMap<Long> limits = new IntMap<>();
@@ -35,11 +40,17 @@ final class ShareQuotas implements GrowthLimits {
     ShareQuotas(GroupContext context, IntFunction<ShareObjects> objectsOf) {
         this.context = context;
         this.objectsOf = objectsOf;
+        confined = new ConfinedShares(context, objectsOf);
+    }
+
+    void take(ToGroup.WriterOf writer) {
+        confined.take(writer);
     }
 
     /** Takes in the latest quotas, before each batch. */
     @SuppressWarnings("ReferenceEquality") // An equal copy costs only the cache.
     GrowthLimits refreshed() {
+        confined.refresh();
         Quotas latest = context.roster().quotas();
         if (latest != quotas || cached > MOST_CACHED) {
             quotas = latest;
@@ -56,13 +67,15 @@ final class ShareQuotas implements GrowthLimits {
 
     @Override
     public boolean limitAnyShare() {
-        return limitAnyShare;
+        return limitAnyShare || !confined.isEmpty();
     }
 
     @Override
     public @Nullable ShareRoom roomIn(int share) {
         long limit = limitAnyShare ? limitOf(share) : 0;
-        return limit == 0 ? null : new ShareRoom(limit, objectsOf.apply(share));
+        return limit == 0
+                ? confined.roomIn(share)
+                : new ShareRoom(limit, limit / ALLOWANCE_PARTS, objectsOf.apply(share));
     }
 
     private long limitOf(int share) {

@@ -10,8 +10,6 @@ import dev.hawser.server.shares.ShareObjects;
  * limit, while one that keeps replacing its keys cannot fill the heap with the old ones.
  */
 public final class ShareRoom {
-    private static final int ALLOWANCES_IN_LIMIT = 4;
-
     private final ShareObjects objects;
     private final long freeBytes;
 
@@ -19,10 +17,10 @@ public final class ShareRoom {
     private final long allowedDeleteBytes;
 
     /** Takes objects that another thread may be changing. */
-    public ShareRoom(long limitBytes, ShareObjects objects) {
+    public ShareRoom(long limitBytes, long allowanceBytes, ShareObjects objects) {
         this.objects = objects;
         long deleteBytes = objects.deleteBytes();
-        allowedDeleteBytes = limitBytes / ALLOWANCES_IN_LIMIT - deleteBytes;
+        allowedDeleteBytes = allowanceBytes - deleteBytes;
         freeBytes = limitBytes - (objects.heldBytes() - deleteBytes) - Math.max(0, -allowedDeleteBytes);
     }
 

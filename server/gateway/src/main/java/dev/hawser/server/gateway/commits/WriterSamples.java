@@ -1,0 +1,56 @@
+package dev.hawser.server.gateway.commits;
+
+import dev.hawser.kernel.commit.EncodedParts;
+import dev.hawser.server.directory.Answer;
+import dev.hawser.server.directory.Catalog;
+import dev.hawser.server.directory.Directory;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.lane.Routes;
+import dev.hawser.server.gateway.lane.UsedShare;
+import dev.hawser.server.peers.ToGroup;
+
+/**
+ * Tells leaders which shares are written by tokens that may not write all others, so that those cannot fill the cluster. Only a large share
+ * matters, and that takes many bytes. So a sample by size is enough, and it is random, so that no writer can slip between.
+ */
+final class WriterSamples {
+    private static final int BYTES_PER_SAMPLE = 32 << 10;
+
+    /** A token that may write so many of the oldest shares is taken to be that of the cluster's only tenant. */
+    private static final int SHARES_LOOKED_AT = 256;
+
+    private final Routes routes;
+    private final Catalog catalog;
+
+    WriterSamples(Routes routes, Catalog catalog) {
+        this.routes = routes;
+        this.catalog = catalog;
+    }
+
+    void onAttempt(Identity writer, EncodedParts parts, UsedShare[] shares) {
+        if (writer.owner() != Identity.UNRESTRICTED.owner()
+                && routes.loop().random().nextInt(BYTES_PER_SAMPLE) < parts.heldBytes()
+                && catalog.clusterVersion() >= ToGroup.WriterOf.FIRST_VERSION) {
+            catalog.read(
+                    false,
+                    routes.loop(),
+                    Answer.of(directory -> tell(isConfined(writer, directory), parts, shares), unavailable -> {}));
+        }
+    }
+
+    private static boolean isConfined(Identity writer, Directory directory) {
+        return !writer.isAdmin()
+                && directory.shares().stream()
+                        .limit(SHARES_LOOKED_AT)
+                        .anyMatch(share -> !writer.may(Right.WRITE, share.name()));
+    }
+
+    private void tell(boolean isConfined, EncodedParts parts, UsedShare[] shares) {
+        for (int part = 0; part < shares.length; part++) {
+            if (parts.writes(part)) {
+                routes.send(shares[part].group(), new ToGroup.WriterOf(shares[part].id(), isConfined));
+            }
+        }
+    }
+}

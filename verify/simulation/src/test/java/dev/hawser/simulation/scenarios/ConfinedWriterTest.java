@@ -1,0 +1,92 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
+import dev.hawser.SharedMap;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.directory.Quota;
+import dev.hawser.server.gateway.access.Grant;
+import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedServer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Without any quota, a token for one share cannot stop the others from growing, and a cluster's only tenant can still use all of it. */
+class ConfinedWriterTest {
+    private final Scenario story = new Scenario(3, 3, 1);
+    private final SimulatedClient office;
+
+    ConfinedWriterTest() {
+        for (SimulatedServer store : story.cluster.stores()) {
+            store.setHeapBytes(32 << 20);
+            store.kill();
+            store.start();
+            story.passMillis(3_000);
+        }
+        office = story.cluster.connect(story.cluster.newClient(0, List.of(story.gateway())), List.of("share1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTokenForOneShareLeavesRoomForTheOthers(boolean replacesItsKeys) {
+        Outcome.Refused<?> refused = fill("write:share0", replacesItsKeys);
+
+        assertThat(refused.reason()).isEqualTo(RefusalReason.QUOTA);
+        assertThat(refused.message()).contains("'share0' may take while it has no quota");
+        story.passMillis(2_000);
+        assertThat(dataPercent()).isBetween(38L, 47L);
+        SharedMap<String, String> other = office.share("share1").map("plans", String.class);
+        assertThat(story.await(office.hawser().runAsync(tx -> other.put(tx, "a", "x".repeat(100_000)))))
+                .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write:*", "write:share*", "admin:*"})
+    void theOnlyTenantMayFillOneShare(String grant) {
+        assertThat(fill(grant, false).reason()).isEqualTo(RefusalReason.CLUSTER_FULL);
+    }
+
+    @Test
+    void aQuotaReplacesTheRule() {
+        story.await(office.hawser().adminAsync("set-quota", Json.write(Quota.ofShares("share0", 1L << 30, 0))));
+
+        assertThat(fill("write:share0", false).reason()).isEqualTo(RefusalReason.CLUSTER_FULL);
+    }
+
+    private Outcome.Refused<?> fill(String grant, boolean replacesItsKeys) {
+        var identity = new Identity("optimiser", 5, Identity.FOREVER, List.of(Grant.parse(grant)));
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.kill();
+        gateway.secure((token, answer) -> answer.accept(identity));
+        gateway.start();
+        story.cluster.awaitReady();
+        SimulatedClient writer = story.cluster.connect(story.cluster.newClient(0, List.of(gateway)), List.of("share0"));
+        SharedMap<String, String> map = writer.share("share0").map("plans", String.class);
+        for (int round = 0; ; round++) {
+            assertThat(round).isLessThan(2_000);
+            int next = round;
+            Outcome<?> outcome = story.await(writer.hawser().runAsync(tx -> {
+                for (int i = 0; i < 20; i++) {
+                    map.put(tx, next + "/" + i + "x".repeat(900), "");
+                    if (replacesItsKeys) {
+                        map.delete(tx, (next - 1) + "/" + i + "x".repeat(900));
+                    }
+                }
+            }));
+            if (outcome instanceof Outcome.Refused<?> refused) {
+                return refused;
+            }
+            story.passMillis(10);
+        }
+    }
+
+    private long dataPercent() {
+        var heap = story.await(story.cluster.server(1).report()).heap();
+        return 100 * heap.dataBytes() / heap.heapBytes();
+    }
+}
