@@ -182,7 +182,9 @@ public final class HawserCommand {
             throw failure;
         }
         command.getErr().println("hawser: " + failure.getMessage());
-        return failure instanceof StartupException ? ServerMain.WRONG_CONFIGURATION : CommandLine.ExitCode.SOFTWARE;
+        return failure instanceof StartupException startup
+                ? ServerMain.exitStatusAfter(startup)
+                : CommandLine.ExitCode.SOFTWARE;
     }
 
     static final class Version implements CommandLine.IVersionProvider {

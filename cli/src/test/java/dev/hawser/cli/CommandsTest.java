@@ -214,7 +214,7 @@ class CommandsTest {
                             .status())
                     .isZero();
             assertThat(run("get", "-c", address, "--trust", trust).err()).contains("requires a token");
-            assertThat(run("server", "--config", config).status()).isEqualTo(ServerMain.WRONG_CONFIGURATION);
+            assertThat(run("server", "--config", config).status()).isEqualTo(ServerMain.TRY_AGAIN);
         } finally {
             server.destroy();
         }

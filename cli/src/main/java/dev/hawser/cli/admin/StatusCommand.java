@@ -58,7 +58,7 @@ public final class StatusCommand extends PrintingCommand {
         try (var operator = new Operator(cluster, Duration.ofSeconds(waitSeconds), progress)) {
             // Asking once more after the wait could meet a passing election, and fail a script that had waited well.
             ClusterStatus status = waitSeconds > 0
-                    ? operator.await(StatusCommand::isWhole, Duration.between(Instant.now(), deadline), progress)
+                    ? operator.await(ClusterStatus::allInPlace, Duration.between(Instant.now(), deadline), progress)
                     : operator.status();
             out().print(json ? Json.write(status) + "\n" : StatusText.of(status));
             out().flush();
@@ -81,9 +81,5 @@ public final class StatusCommand extends PrintingCommand {
             out().flush();
             return 0;
         }
-    }
-
-    private static boolean isWhole(ClusterStatus status) {
-        return status.settled() && status.servers().stream().allMatch(ClusterStatus.ServerStatus::ready);
     }
 }

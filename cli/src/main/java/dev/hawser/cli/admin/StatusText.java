@@ -31,7 +31,7 @@ final class StatusText {
                         status.shares(),
                         !status.problems().isEmpty()
                                 ? "It needs attention:"
-                                : status.settled() ? "All is well." : "It is working; " + progress(status)));
+                                : status.allInPlace() ? "All is well." : "It is working; " + progress(status)));
         status.problems()
                 .forEach(
                         problem -> text.append("  - ").append(Cells.of(problem)).append(".\n"));
@@ -80,9 +80,10 @@ final class StatusText {
                             .map(ClusterStatus.MovingShare::share)
                             .toList() + " are moving.";
         }
-        String doing = moving.isEmpty()
-                ? "replicas and leaders are finding their places."
-                : "replicas of groups " + moving + " are moving.";
+        String awaited = status.awaited().isEmpty()
+                ? "replicas and leaders are finding their places"
+                : Cells.of(status.awaited().get(0));
+        String doing = moving.isEmpty() ? awaited + "." : "replicas of groups " + moving + " are moving.";
         return status.problems().isEmpty() || !moving.isEmpty()
                 ? doing
                 : Cells.of(status.problems().get(0)) + ".";

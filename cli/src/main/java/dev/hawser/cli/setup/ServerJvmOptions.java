@@ -3,6 +3,7 @@ package dev.hawser.cli.setup;
 import dev.hawser.launch.FixedHeap;
 import dev.hawser.launch.Jdk;
 import dev.hawser.launch.JitOptions;
+import dev.hawser.server.host.ServerMain;
 import dev.hawser.server.host.config.StartupException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,13 @@ public final class ServerJvmOptions {
 
     public static void main(String[] arguments) {
         String given = Objects.requireNonNullElse(System.getenv("HAWSER_JAVA_OPTS"), "");
-        System.out.println(String.join(" ", of(List.of(given.split("\\s+", -1)), arguments)));
+        try {
+            System.out.println(String.join(" ", of(List.of(given.split("\\s+", -1)), arguments)));
+        } catch (StartupException passing) {
+            // If it had passed a moment later, the server would start without its heap.
+            System.err.println("hawser: " + passing.getMessage());
+            System.exit(ServerMain.TRY_AGAIN);
+        }
     }
 
     /** Returns none if the arguments start no server. The command itself then shows its help, or names the mistakes. */
@@ -30,6 +37,9 @@ public final class ServerJvmOptions {
                     FixedHeap.options(Jdk.newest(), options.load().memory().mib(), given));
             return chosen;
         } catch (CommandLine.ParameterException | StartupException startsNoServer) {
+            if (startsNoServer instanceof StartupException startup && startup.mayPass()) {
+                throw startup;
+            }
             return List.of();
         }
     }

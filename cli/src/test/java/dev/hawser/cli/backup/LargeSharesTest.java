@@ -202,6 +202,7 @@ class LargeSharesTest {
                 List.of(),
                 true,
                 List.of(),
+                List.of(),
                 null,
                 List.of(),
                 List.of(),

@@ -64,6 +64,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,6 +151,7 @@ public final class Server {
 
     private volatile @Nullable String logFailure;
     private volatile boolean ready;
+    private volatile boolean holdsUpItsGroups;
     private volatile boolean lacksTime;
     private boolean hasFetchedHistory;
     private int ticksWithoutHistory;
@@ -348,17 +350,49 @@ public final class Server {
         return Objects.requireNonNull(gateway, "this server is no gateway").accept(lane, link);
     }
 
-    /**
-     * Tells whether the server is a member of its cluster, has a working disk, and votes in every group that counts on it, so that the
-     * next server can be restarted. Any thread may ask.
-     */
+    /** Tells whether the server is a member of its cluster, has a working disk, and votes in every group that counts on it. Any thread may ask. */
     public boolean isReady() {
-        return ready && !shutdown.hasBegun() && timeProblem().isEmpty();
+        return ready
+                && !shutdown.hasBegun()
+                && !world.hasStoppedLoop()
+                && timeProblem().isEmpty();
+    }
+
+    /**
+     * Returns why no other server may be restarted as far as this one is concerned, or else the empty string. The probe of readiness and
+     * the status both go by this. Any thread may ask.
+     */
+    public String whyUnfit() {
+        if (shutdown.hasBegun()) {
+            return "it is stopping";
+        } else if (world.hasStoppedLoop()) {
+            return "one of its threads has stopped";
+        } else if (diskWatch.hangs() || diskWatch.isSlow()) {
+            return "its disk hangs, or is too slow to commit on";
+        } else if (paths.cuts().stream()
+                .anyMatch(cut -> cut.one() == control.self() || cut.other() == control.self())) {
+            return "its path to another server is cut";
+        } else if (!timeProblem().isEmpty()) {
+            return timeProblem();
+        }
+        return ready ? "" : "it has yet to catch up with its cluster";
     }
 
     /** Tells whether clients should be sent here: it is ready, or serves what it can while some group is lost or one of its paths is cut. Any thread may ask. */
     public boolean isServing() {
-        return isReady() || (gateway != null && gateway.isReady() && (lostGroups() > 0 || goesRoundACut()));
+        return isReady()
+                || (gateway != null
+                        && gateway.isReady()
+                        && !world.hasStoppedLoop()
+                        && (lostGroups() > 0 || goesRoundACut()));
+    }
+
+    /**
+     * Tells whether it does its part as far as the cluster allows. That is {@link #whyUnfit} without the faults that all servers may share,
+     * since a probe that also routes clients must pass somewhere. Any thread may ask.
+     */
+    public boolean doesItsPart() {
+        return hasWholePaths() && !shutdown.hasBegun() && holdsUpItsGroups;
     }
 
     /** If not, the cluster needs the server by which this one reaches another, and that must not be restarted. Any thread may ask. */
@@ -480,7 +514,9 @@ public final class Server {
                 && directory != null
                 && membership.isMember()
                 && timeProblem().isEmpty()
-                && (replicas == null ? !isHolder(directory) : replicas.isCaughtUp(directory.layout(), keepingUp))
+                && (replicas == null
+                        ? !isHolder(directory)
+                        : replicas.isCaughtUp(directory.layout(), keepingUp, group -> true))
                 && (gateway == null || gateway.isReady());
         // Its disk may be new, and the next server's may go once this one is ready. A later hole is no reason to turn
         // processes away.
@@ -488,9 +524,17 @@ public final class Server {
                 || ++ticksWithoutHistory > HISTORY_PATIENCE_TICKS
                 || (serves && (history == null || history.hasAllThatOthersHave()));
         ready = serves && hasFetchedHistory;
+        holdsUpItsGroups = replicas == null || (directory != null && holdsUpLedGroups(replicas, directory));
         if (replicas != null) {
             roundTrips.tick();
         }
+    }
+
+    private boolean holdsUpLedGroups(LocalReplicas own, Directory directory) {
+        boolean leadsAny = own.statuses().values().stream().anyMatch(status -> status.leader() == control.self());
+        IntPredicate isLed = group -> !paths.leaders().group(group).seemsLost();
+        return (!diskWatch.isSlow() || leadsAny)
+                && (ready || (isDiskWorking() && own.isCaughtUp(directory.layout(), keepingUp, isLed)));
     }
 
     /** Returns how many commits this store has made in practice, to be ready to lead. Any thread may ask. */
@@ -615,10 +659,13 @@ public final class Server {
                         (lastMinute, gatewayReport) -> new ServerReport(
                                 control.self(),
                                 isReady(),
+                                whyUnfit(),
+                                shutdown.hasBegun(),
                                 directoryVersion,
                                 fork == null ? null : fork.text(),
                                 diskFailure(),
                                 diskWatch.hangs(),
+                                diskWatch.isSlow(),
                                 keepsTime,
                                 gateway != null && gateway.lacksMajority(),
                                 memoryShortage,
@@ -644,7 +691,7 @@ public final class Server {
     }
 
     private ReplicaHost openLogs(ServerSettings settings, World world, List<Integer> soleGroups) throws IOException {
-        Loop log = diskWatch.watch(world.loop(LOG_LOOP));
+        Loop log = diskWatch.watchLog(world.loop(LOG_LOOP));
         Loop checkpoints = diskWatch.watch(world.loop("disk-checkpoints"));
         var mesh = new ReplicasMesh(world.mesh(), paths);
         return Replication.open(

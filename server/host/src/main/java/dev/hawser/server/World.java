@@ -25,6 +25,11 @@ public interface World {
         return null;
     }
 
+    /** Tells whether a loop that waits for no disk has done nothing for seconds. Any thread may ask. */
+    default boolean hasStoppedLoop() {
+        return false;
+    }
+
     Mesh mesh();
 
     Disk disk();

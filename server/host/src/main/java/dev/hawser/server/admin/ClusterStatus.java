@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastLossTime the cluster time at which it was restored, or last recovered with a loss, or else 0
  * @param problems what needs attention, each with what to do; empty when all is well
  * @param settled whether every replica, leader and share is where the directory wants it
+ * @param awaited what must yet happen before all is well, though it needs no attention
  * @param keepers the stores that answer time rounds. With one data group there are none
  * @param merge null unless the groups are being merged
  * @param splits the last that groups have begun by themselves since a merge, the newest first
@@ -35,6 +36,7 @@ public record ClusterStatus(
         ReadOnlyStatus readOnly,
         List<String> problems,
         boolean settled,
+        List<String> awaited,
         List<Integer> keepers,
         @Nullable Merge merge,
         List<Split> splits,
@@ -52,6 +54,12 @@ public record ClusterStatus(
         // The status of an older release has none.
         keepers = Objects.requireNonNullElse(keepers, List.of());
         splits = Objects.requireNonNullElse(splits, List.of());
+        awaited = Objects.requireNonNullElse(awaited, List.of());
+    }
+
+    /** Tells whether everything is in its place, and every server is fit. If there are no problems either, any one may be restarted. */
+    public boolean allInPlace() {
+        return settled && awaited.isEmpty() && servers.stream().allMatch(ServerStatus::ready);
     }
 
     /** What is left of a merge: the shares that have yet to reach group 1, and the groups that have yet to be retired. */

@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one server says of itself.
  *
+ * @param whyUnfit why no other server may be restarted for its sake, or empty. Release 0.6.0 says only whether it is ready
  * @param directoryVersion the version of its copy of the directory, or 0 if it has none
  * @param fork why it has stopped, if it has met another history of the directory
  * @param diskFailure why it cannot write to its disk, if it cannot
  * @param diskHangs whether some work on its disk has not returned for seconds
+ * @param diskIsSlow whether its syncs keep taking so long that calls which needed them would run out of time
  * @param keepsTime whether it answers time rounds, if the set of stores counts on it
  * @param lacksMajority whether its gateway refuses commits, as too few stores answer those
  * @param memoryShortage why it starts no replicas, if its heap is too small for them
@@ -31,11 +33,14 @@ import org.jspecify.annotations.Nullable;
 public record ServerReport(
         int id,
         boolean ready,
+        String whyUnfit,
+        boolean isStopping,
         long directoryVersion,
         @Nullable String fork,
 
         @Nullable String diskFailure,
         boolean diskHangs,
+        boolean diskIsSlow,
         boolean keepsTime,
         boolean lacksMajority,
         @Nullable String memoryShortage,
@@ -52,6 +57,7 @@ public record ServerReport(
         @Nullable GatewayReport gateway) {
 
     public ServerReport {
+        whyUnfit = Objects.requireNonNullElse(whyUnfit, ready ? "" : "it is not ready");
         shareSizes = Objects.requireNonNullElse(shareSizes, List.of());
         heldRevocations = Objects.requireNonNullElse(heldRevocations, List.of());
     }

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one status of the directory and the servers' replies. */
@@ -87,6 +88,7 @@ final class StatusDigest {
 
     ClusterStatus status() {
         Layout layout = directory.layout();
+        List<String> unsettled = unsettled();
         return new ClusterStatus(
                 Directory.nameOf(directory.cluster()),
                 directory.version(),
@@ -98,7 +100,8 @@ final class StatusDigest {
                 directory.provenance().outcomesFrom(),
                 readOnly(),
                 problems(),
-                isSettled(),
+                unsettled.isEmpty(),
+                Stream.concat(unfit(), unsettled.stream()).toList(),
                 layout.storeSet().asked(),
                 merge(),
                 splits(),
@@ -120,34 +123,71 @@ final class StatusDigest {
         return ReadOnlyStatus.of(directory.readOnly(), groups);
     }
 
-    private boolean isSettled() {
-        // A replica that is still being discarded can be what the next move waits for.
-        // A server that is down, or is no longer a store, discards nothing, and no move goes to it.
-        boolean discarding = directory.layout().members().stream()
-                .filter(server -> server.member().store() && replies.containsKey(server.id()))
-                .anyMatch(server -> directory.layout().groups().stream()
-                        .anyMatch(group -> group.leaving().contains(server.id())));
+    /** Returns what is not yet where the directory wants it. */
+    private List<String> unsettled() {
+        List<String> reasons = new ArrayList<>();
+        Layout layout = directory.layout();
+        if (layout.merges().isUnderWay() || layout.splits().isUnderWay()) {
+            reasons.add("groups are being merged or split");
+        }
+        if (!directory.shares().moving().isEmpty()) {
+            reasons.add("shares are moving");
+        }
+        directory
+                .colocations()
+                .membersIn(directory.shares())
+                .filter(directory::isStray)
+                .findFirst()
+                .ifPresent(share -> reasons.add(
+                        "share '%s' waits for its next move, to the group of its colocation".formatted(share.name())));
+        replies.forEach((server, reply) -> {
+            // A replica that is still being discarded can be what the next move waits for.
+            // A server that is down, or is no longer a store, discards nothing, and no move goes to it.
+            if (layout.members().stream()
+                            .anyMatch(entry ->
+                                    entry.id() == server && entry.member().store())
+                    && layout.groups().stream()
+                            .anyMatch(group -> group.leaving().contains(server))) {
+                reasons.add("server %d is discarding a replica".formatted(server));
+            }
+            if (reply.report().history().fetching()) {
+                reasons.add("server %d is fetching history".formatted(server));
+            }
+        });
+        if (!areKeepersSettled()) {
+            reasons.add("the set of stores, or of time keepers, is changing");
+        }
+        groups.stream()
+                .filter(group -> !group.isSettled())
+                .forEach(group -> reasons.add("the replicas and the leader of group %d are finding their places"
+                        .formatted(group.entry.number())));
         Set<Integer> up = replies.keySet();
+        if (!Planner.next(layout, new Planner.Health(up, up, Set.of(), slowStores(), misfits))
+                .isEmpty()) {
+            reasons.add("a replica or a lead is about to move");
+        }
+        return reasons;
+    }
+
+    private boolean areKeepersSettled() {
         StoreSet stores = directory.layout().storeSet();
-        return !discarding
-                && !directory.layout().merges().isUnderWay()
-                && !directory.layout().splits().isUnderWay()
-                && replies.values().stream()
-                        .noneMatch(reply -> reply.report().history().fetching())
-                && !stores.isChanging()
-                && (directory.releases().version() < Keepers.FIRST_VERSION
+        int version = directory.releases().version();
+        return !stores.isChanging()
+                && (version < Keepers.FIRST_VERSION
                         || stores.asked()
-                                .equals(new KeeperChoice(
-                                                directory.layout(),
-                                                directory.releases().version(),
-                                                this::hasSoundDisk)
+                                .equals(new KeeperChoice(directory.layout(), version, this::hasSoundDisk)
                                         .among(stores.members())))
-                && stores.members().equals(directory.layout().nextStores(up::contains))
-                && directory.shares().moving().isEmpty()
-                && directory.colocations().membersIn(directory.shares()).noneMatch(directory::isStray)
-                && groups.stream().allMatch(SurveyedGroup::isSettled)
-                && Planner.next(directory.layout(), new Planner.Health(up, up, Set.of(), slowStores(), misfits))
-                        .isEmpty();
+                && stores.members().equals(directory.layout().nextStores(replies::containsKey));
+    }
+
+    /** Returns the reasons for which servers fail their probe of readiness. */
+    private Stream<String> unfit() {
+        return directory.layout().members().stream()
+                .map(server -> replies.get(server.id()))
+                .filter(Objects::nonNull)
+                .map(Survey.Reply::report)
+                .filter(report -> !report.whyUnfit().isEmpty())
+                .map(report -> "server %d is not ready, as %s".formatted(report.id(), report.whyUnfit()));
     }
 
     private boolean hasSoundDisk(int server) {
@@ -257,6 +297,12 @@ final class StatusDigest {
             } else if (reply.report().diskHangs()) {
                 problems.add("the disk of server %d hangs. Check it, and restart no other server meanwhile"
                         .formatted(server.id()));
+            } else if (reply.report().diskIsSlow()) {
+                problems.add(
+                        "the disk of server %d is too slow to commit on. Check it, and restart no other server meanwhile"
+                                .formatted(server.id()));
+            } else if (reply.report().isStopping()) {
+                problems.add("server %d is stopping. Restart no other server until it is back".formatted(server.id()));
             }
             if (reply != null && reply.report().witnesses().count() > 0) {
                 AwaitedWitnesses witnesses = reply.report().witnesses();
@@ -307,7 +353,7 @@ final class StatusDigest {
             }
         }
         for (Paths.Cut cut : cuts) {
-            if (isRunningStore(cut.one()) && isRunningStore(cut.other())) {
+            if (replies.containsKey(cut.one()) && replies.containsKey(cut.other())) {
                 problems.add(
                         "the path between servers %d and %d is cut. Mend the network, and restart no server meanwhile"
                                 .formatted(cut.one(), cut.other()));
@@ -465,11 +511,6 @@ final class StatusDigest {
                         "gateway %d reaches no leader that has a majority of the time keepers, so it refuses commits. Check its network"
                                 .formatted(entry.getKey()))
                 .toList();
-    }
-
-    private boolean isRunningStore(int server) {
-        Survey.Reply reply = replies.get(server);
-        return reply != null && !reply.report().replicas().isEmpty();
     }
 
     /** Names the replicas that a server should run and does not, though it answers and its disk works. */

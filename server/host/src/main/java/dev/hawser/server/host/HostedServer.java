@@ -68,7 +68,7 @@ public final class HostedServer {
             return new HostedServer(assemble(config, onFailure, opened), opened);
         } catch (IOException failure) {
             closeAll(opened);
-            throw new StartupException(
+            throw StartupException.ofSurroundings(
                     "Cannot use the data folder " + config.data() + ": " + failure.getMessage(), failure);
         } catch (RuntimeException failure) {
             closeAll(opened);
@@ -130,10 +130,9 @@ public final class HostedServer {
                             config.monitor(),
                             metrics::scrape,
                             world::isResponsive,
-                            () -> server.isReady() && !admitsNobody.getAsBoolean(),
+                            () -> admitsNobody.getAsBoolean() ? securityProblem.get() : server.whyUnfit(),
                             () -> server.isServing() && !admitsNobody.getAsBoolean(),
-                            server::hasWholePaths,
-                            () -> admitsNobody.getAsBoolean() ? securityProblem.get() : server.timeProblem()));
+                            server::doesItsPart));
         }
         return server;
     }

@@ -3,6 +3,7 @@ package dev.hawser.server.host;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.warmup.WarmUp;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.security.Security;
 import java.util.Map;
@@ -14,6 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class ServerMain {
     /** The exit status after a mistake that a restart does not mend. */
     public static final int WRONG_CONFIGURATION = 78;
+
+    /** The exit status if something that the server needs is missing, and may yet come. */
+    public static final int TRY_AGAIN = 75;
 
     /** Set to {@code false}, it saves a second or two of processor time at the start, and the shadow's under load, which suits tests. */
     public static final String WARM_UP_PROPERTY = "hawser.warmUp";
@@ -28,12 +32,28 @@ public final class ServerMain {
             run(ServerConfig.load(Path.of(arguments[0]), Map.of()));
         } catch (StartupException mistake) {
             System.err.println(mistake.getMessage());
-            System.exit(WRONG_CONFIGURATION);
+            System.exit(exitStatusAfter(mistake));
         }
+    }
+
+    public static int exitStatusAfter(StartupException failure) {
+        return failure.mayPass() ? TRY_AGAIN : WRONG_CONFIGURATION;
     }
 
     /** Runs a server until the process is told to end, and never returns. */
     public static void run(ServerConfig config) throws InterruptedException {
+        PrintStream real = System.err;
+        var errors = new QueuedErrors(real);
+        System.setErr(errors.stream());
+        try {
+            run(config, errors);
+        } finally {
+            errors.drain();
+            System.setErr(real);
+        }
+    }
+
+    private static void run(ServerConfig config, QueuedErrors errors) throws InterruptedException {
         Logging.configure(config.logLevel());
         resolveNamesAfresh();
         Logger log = LoggerFactory.getLogger(ServerMain.class);
@@ -49,13 +69,18 @@ public final class ServerMain {
                 } else {
                     log.error("Server {} halts, and the others carry on without it", config.id(), failure);
                 }
+                errors.drain();
             } finally {
                 Runtime.getRuntime().halt(mistake ? WRONG_CONFIGURATION : FAILED);
             }
         };
         HostedServer server = HostedServer.start(config, halt);
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> halt.accept(failure));
-        Runtime.getRuntime().addShutdownHook(new Thread(server::stop, "hawser-stop"));
+        Runnable stop = () -> {
+            server.stop();
+            errors.drain();
+        };
+        Runtime.getRuntime().addShutdownHook(new Thread(stop, "hawser-stop"));
         log.info(
                 "Server {} listens on {} {} security, with its data in {} and a heap of {} MiB",
                 config.id(),

@@ -216,12 +216,13 @@ public final class LocalReplicas {
                         .toList();
     }
 
-    /** Tells whether this server votes, and keeps up, in every group that counts on it. */
-    public boolean isCaughtUp(Layout layout, KeepingUp keepingUp) {
+    /** Tells whether this server votes, and keeps up, in each of these groups that counts on it. */
+    public boolean isCaughtUp(Layout layout, KeepingUp keepingUp, IntPredicate groups) {
         List<Integer> voting = groupsWhere(replica -> replica.isCaughtUpVoter() && !replica.isFarBehind());
         Layout first = atStart;
         return first != null
                 && layout.groups().stream()
+                        .filter(group -> groups.test(group.number()))
                         .filter(group -> group.holders().contains(control.self()) && !isJoining(group, first))
                         .allMatch(group -> voting.contains(group.number()) && keepingUp.keepsUp(group.number()));
     }

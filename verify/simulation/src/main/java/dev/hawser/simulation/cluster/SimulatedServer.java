@@ -120,6 +120,10 @@ public final class SimulatedServer {
         return running != null && running.hasWholePaths();
     }
 
+    public boolean doesItsPart() {
+        return running != null && running.doesItsPart();
+    }
+
     public boolean isServing() {
         return isUp() && running != null && running.isServing();
     }

@@ -107,10 +107,10 @@ class PartialCutTest {
         cut(story, story.gateway().id(), 3);
         story.passMillis(7_000);
 
-        assertThat(operator.status().problems()).isEmpty();
+        assertThat(operator.status().problems()).singleElement().asString().contains("path between servers 3 and 4");
     }
 
-    private static Runnable cut(Scenario story, int one, int other) {
+    static Runnable cut(Scenario story, int one, int other) {
         return story.cluster
                 .network()
                 .partition(

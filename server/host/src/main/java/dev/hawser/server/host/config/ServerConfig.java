@@ -137,7 +137,11 @@ public record ServerConfig(
                 settings.reject("advertise", "is missing: others cannot reach this server at " + listen);
             }
         } catch (UnknownHostException unknown) {
-            settings.reject("listen", "names an unknown host");
+            settings.finish();
+            throw StartupException.ofSurroundings(
+                    "'listen' names an unknown host: " + unknown.getMessage()
+                            + ". Correct it, or start again once the name resolves.",
+                    unknown);
         }
     }
 }

@@ -52,9 +52,8 @@ public final class Monitor implements AutoCloseable {
             Executors.newCachedThreadPool(new DefaultThreadFactory("hawser-monitor-work", true));
     private final SlowPage metrics;
     private final SlowPage health;
-    private final BooleanSupplier ready;
     private final BooleanSupplier serving;
-    private final BooleanSupplier hasWholePaths;
+    private final BooleanSupplier doesItsPart;
     private final Supplier<String> whyNotReady;
 
     /** The oldest first. */
@@ -75,15 +74,13 @@ public final class Monitor implements AutoCloseable {
             String address,
             Supplier<String> metrics,
             BooleanSupplier healthy,
-            BooleanSupplier ready,
+            Supplier<String> whyNotReady,
             BooleanSupplier serving,
-            BooleanSupplier hasWholePaths,
-            Supplier<String> whyNotReady) {
+            BooleanSupplier doesItsPart) {
         this.metrics = new SlowPage(() -> new Page(HttpResponseStatus.OK, metrics.get()));
         this.health = new SlowPage(() -> Page.ofCheck(healthy.getAsBoolean(), "healthy", ""));
-        this.ready = ready;
         this.serving = serving;
-        this.hasWholePaths = hasWholePaths;
+        this.doesItsPart = doesItsPart;
         this.whyNotReady = whyNotReady;
         ChannelFactory<ServerChannel> listeners = Sockets::newListener;
         ChannelFuture bound = new ServerBootstrap()
@@ -99,7 +96,7 @@ public final class Monitor implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();
-            throw new StartupException(
+            throw StartupException.ofSurroundings(
                     "Cannot listen on " + address + ": " + Failures.describe(bound.cause())
                             + ". Change 'monitor.listen'.",
                     bound.cause());
@@ -131,12 +128,14 @@ public final class Monitor implements AutoCloseable {
         return switch (target.rawPath()) {
             case "/metrics" -> metrics.get();
             case "/health" -> health.get();
-            case "/ready" ->
-                CompletableFuture.completedFuture(Page.ofCheck(ready.getAsBoolean(), "ready", whyNotReady.get()));
+            case "/ready" -> {
+                String reason = whyNotReady.get();
+                yield CompletableFuture.completedFuture(Page.ofCheck(reason.isEmpty(), "ready", reason));
+            }
             case "/serving" ->
                 CompletableFuture.completedFuture(
-                        target.rawQuery().equals("paths=whole") && !hasWholePaths.getAsBoolean()
-                                ? Page.ofCheck(false, "serving on whole paths", "see 'hawser status'")
+                        target.rawQuery().equals("paths=whole") && !doesItsPart.getAsBoolean()
+                                ? Page.ofCheck(false, "serving on whole paths", whyNotReady.get())
                                 : Page.ofCheck(serving.getAsBoolean(), "serving", whyNotReady.get()));
             default ->
                 CompletableFuture.completedFuture(

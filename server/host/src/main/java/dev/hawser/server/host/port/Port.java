@@ -65,7 +65,7 @@ public final class Port implements AutoCloseable {
         ChannelFuture bound = listener.bind(Addresses.resolve(config.listen())).awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();
-            throw new StartupException(
+            throw StartupException.ofSurroundings(
                     "Cannot listen on " + config.listen() + ": " + Failures.describe(bound.cause())
                             + ". Stop whatever listens there, or change 'listen'.",
                     bound.cause());

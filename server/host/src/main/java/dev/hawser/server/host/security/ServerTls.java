@@ -81,7 +81,7 @@ public final class ServerTls implements AutoCloseable {
             inUse = TlsContexts.Pem.read(config);
             contexts = TlsContexts.of(inUse);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException wrong) {
-            throw new StartupException("Cannot use " + describe(wrong) + ". See docs/security.md.", wrong);
+            throw StartupException.ofSurroundings("Cannot use " + describe(wrong) + ". See docs/security.md.", wrong);
         }
         var unused = reloader.scheduleWithFixedDelay(this::reload, RELOAD_SECONDS, RELOAD_SECONDS, TimeUnit.SECONDS);
     }

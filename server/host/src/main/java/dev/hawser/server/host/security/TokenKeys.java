@@ -80,7 +80,7 @@ final class TokenKeys implements AutoCloseable {
                 fetched.recall(this::take);
             }
         } catch (IOException | IllegalArgumentException wrong) {
-            throw new StartupException(
+            throw StartupException.ofSurroundings(
                     "Cannot read token keys from " + location + ", which must hold a JWKS, or an RSA or EC public key"
                             + " in PEM: " + wrong.getMessage(),
                     wrong);
