@@ -9,7 +9,6 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.shares.ShareObjects;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -162,13 +161,13 @@ class CountedHeapTest {
     private static <T> void check(Shape shape, Supplier<T> maker, ToLongFunction<T> counter) throws JMException {
         long writtenBytes = 2000 + (long) shape.count * (100 + shape.keyBytes + shape.objectBytes);
         List<T> shares = new ArrayList<>();
-        counter.applyAsLong(maker.get());
+        // The first one loads the classes.
+        assertThat(counter.applyAsLong(maker.get())).isPositive();
         long before = liveBytes();
         for (long bytes = 0; bytes < SAMPLE_BYTES; bytes += writtenBytes) {
             shares.add(maker.get());
         }
         long measured = liveBytes() - before;
-        Reference.reachabilityFence(shares);
         long counted = shares.stream().mapToLong(counter).sum();
 
         assertThat(measured).as("measured").isLessThanOrEqualTo(counted + NOISE_BYTES);
