@@ -10,6 +10,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** A read throws if a number or boolean is missing while the record has a field that the shape lacks. `'number?'` declares one that may be missing. A write throws if it names a field that the shape lacks, unless the record was read with that field and has it unchanged.
 
-We did not do the same for strings and nested records. Java leaves those out when they are null, so a page with a careless shape would have stopped showing anything on the day that a newer program stored its first field.
+At first we did not do the same for texts and nested records, for fear that a careless shape would stop a page on the day that a newer program stored its first field. They were still read as missing in silence. Now they follow Java's rule, and so do collections: only an unknown value of the same kind counts, and for a record only one that shares a field's name. `?` excuses a scalar, and `optional` a record or collection. A guard or a computation with such a field throws too.
 
-**Test.** "A misspelt field" in `shapes.test.ts`.
+**Test.** "A misspelt field" in `shapes.test.ts`, and "a field that an unknown one may hold" in `missing-fields.test.ts`.

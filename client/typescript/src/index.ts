@@ -66,7 +66,7 @@ export type { LongRunning } from './transaction/call-options.js';
 export type { Transaction } from './transaction/transaction.js';
 export { describeKey, type Tuple } from './values/collection-keys.js';
 export { asNew } from './values/marks.js';
-export type { Shape, Shaped } from './values/shape.js';
+export { optional, type Shape, type Shaped } from './values/shape.js';
 export { Decimal, Duration, Instant, Opaque, Ref, Uuid } from './values/types.js';
 export type { Changes } from './view/snapshot.js';
 export type { Snapshot } from './view/snapshot.js';

@@ -49,7 +49,7 @@ test('both clients share sealed types, and keys that are records', async () => {
   type Job = { $type: 'Lift'; box: string } | { $type: 'Pause'; minutes: number };
   const jobs = share
     .map<Job, [day: string, crane: number]>('jobs', 'tuple')
-    .withShape({ $type: 'string', box: 'string', minutes: 'number?' });
+    .withShape({ $type: 'string', box: 'string?', minutes: 'number?' });
   expect([...jobs.scan(hawser.snapshot())]).toEqual([[['2027-01-05', 300], { $type: 'Lift', box: 'X' }]]);
 
   await hawser.transact((tx) => jobs.put(tx, ['2027-01-05', 300], { $type: 'Pause', minutes: 5 }));
@@ -65,7 +65,7 @@ test('a put that lacks a stored field is refused, and one that names it with nul
     .withShape({ status: 'string', seal: 'string', note: 'string' });
   const older = share
     .map<{ status: string; note?: string | null }>('boxes')
-    .withShape({ status: 'string', note: 'string' });
+    .withShape({ status: 'string', note: 'string?' });
   await hawser.transact((tx) => newer.put(tx, 'a', { status: 'in', seal: 'S1', note: 'dented' }));
 
   await expect(hawser.transact((tx) => older.put(tx, 'a', { status: 'out', note: null }))).rejects.toThrow("'seal'");
@@ -120,7 +120,7 @@ test('a record may have a field with the empty name', async () => {
 
 test('a field that is deleted from a record that was read is gone once that is put', async () => {
   const { hawser, share } = await start('deleting');
-  const boxes = share.map<{ status: string; note?: string }>('boxes').withShape({ status: 'string', note: 'string' });
+  const boxes = share.map<{ status: string; note?: string }>('boxes').withShape({ status: 'string', note: 'string?' });
   await hawser.transact((tx) => boxes.put(tx, 'a', { status: 'in', note: 'dented' }));
 
   await hawser.transact((tx) => {
@@ -225,7 +225,7 @@ test('a guard on a nested record or list holds whether or not a null is stored i
 
 test('a zero that arithmetic has made negative is a zero like any other, and one that Java has stored is kept', async () => {
   const { hawser, share } = await start('zeros');
-  const boxes = share.map<{ kg: unknown; note?: string }>('boxes').withShape({ kg: 'number', note: 'string' });
+  const boxes = share.map<{ kg: unknown; note?: string }>('boxes').withShape({ kg: 'number', note: 'string?' });
   const javas = new Opaque(Uint8Array.of(4, 0x80, 0, 0, 0, 0, 0, 0, 0));
   await hawser.transact((tx) => (boxes.put(tx, 'a', { kg: Math.round(-0.3) }), boxes.put(tx, 'b', { kg: javas })));
 

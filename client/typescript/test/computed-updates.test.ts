@@ -28,7 +28,7 @@ async function start(name: string) {
   const share = await hawser.create(name);
   const cranes = share
     .map<Crane>('cranes')
-    .withShape({ nextFree: 'number', jobs: 'integer', note: 'string', waits: 'number?' });
+    .withShape({ nextFree: 'number', jobs: 'integer', note: 'string?', waits: 'number?' });
   await hawser.transact((tx) => cranes.put(tx, 'QC1', { nextFree: 0, jobs: 0 }));
   return { hawser, share, cranes };
 }

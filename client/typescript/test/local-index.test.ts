@@ -15,7 +15,7 @@ async function start(name: string) {
     hawser,
     boxes: (await hawser.create(name))
       .map<Box>('boxes', 'integer')
-      .withShape({ owner: 'string', size: { feet: 'number' } }),
+      .withShape({ owner: 'string?', size: { feet: 'number' } }),
   };
 }
 

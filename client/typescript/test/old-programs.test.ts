@@ -27,7 +27,7 @@ interface Box {
 const PARCEL = { id: 'number', kg: 'number' } as const;
 const BOX: Shape<Box> = {
   ...PARCEL,
-  note: 'string',
+  note: 'string?',
   eta: 'instant',
   lid: { colour: 'number' },
   waiting: [PARCEL],

@@ -20,7 +20,8 @@ test("a value's type follows from its shape, and a declared type holds its shape
   >();
   expectTypeOf<{ kg: 'number' }>().not.toExtend<Shape<{ kg?: number }>>();
   expectTypeOf<{ kg: 'number?' }>().not.toExtend<Shape<{ kg: number }>>();
-  expectTypeOf<{ note: 'string' }>().toExtend<Shape<{ note?: string }>>();
+  expectTypeOf<{ note: 'string' }>().not.toExtend<Shape<{ note?: string }>>();
+  expectTypeOf<{ note: 'string?' }>().toExtend<Shape<{ note?: string }>>();
   // @ts-expect-error The type has no such field.
   share.map<{ kg: number }>('boxes').withShape({ kg: 'number', note: 'string' });
   // @ts-expect-error There is no such scalar.

@@ -312,7 +312,7 @@ describe('with a shape', () => {
     fee: number;
     note?: string;
   }
-  const CALL: Shape<Call> = { fee: 'number', note: 'string' };
+  const CALL: Shape<Call> = { fee: 'number', note: 'string?' };
 
   function calling(values: Record<string, unknown>) {
     const { local, stored } = storing(values);

@@ -7,7 +7,7 @@ import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-
 import { storing } from './support/local-share.js';
 
 const cluster = useCluster('plain');
-const BOX = { owner: 'string', feet: 'number', tons: 'number?' } as const;
+const BOX = { owner: 'string?', feet: 'number', tons: 'number?' } as const;
 const upTo = (count: number) => Array.from({ length: count }, (_, i) => i);
 
 interface Box {

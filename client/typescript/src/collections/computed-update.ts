@@ -48,7 +48,14 @@ export class ComputedUpdate {
       writer.conditions.set(key, (object) => equals(object) && this.#hasNoFalseGuard(object));
     }
     const program = this.program.encode(ordinal);
-    writer.write({ kind: 'compute', key, object: this.patch, program, atLeader: (object) => this.#atLeader(object) });
+    writer.write({
+      kind: 'compute',
+      key,
+      object: this.patch,
+      program,
+      olderProgram: () => this.program.encode(ordinal, false),
+      atLeader: (object) => this.#atLeader(object),
+    });
   }
 
   #suitsLeader(): boolean {
@@ -71,7 +78,11 @@ export class ComputedUpdate {
     if (!object || (stored.size === 1 && stored.has(PLAIN_FIELD))) return undefined;
     return this.program.run((name): Quantity | null => {
       const value = stored.get(name);
-      if (!value || value[0] === Tag.null) return null;
+      if (!value || value[0] === Tag.null) {
+        if (!this.program.isZeroIfMissing(name)) return null;
+        if (layout) return toQuantity(0);
+        throw new TypeError('a leader cannot tell what a missing field means');
+      }
       const read = decodeValue(value, layoutOfField(layout, name), name);
       return Object.is(read, -0) ? -0 : toQuantity(read);
     });

@@ -3,6 +3,7 @@ import { type Key, textOfKey } from '../kernel/keys.js';
 import { Writer } from '../kernel/writer.js';
 import { ANY, type Layout, layoutOfField } from '../values/shape.js';
 import { encodeValue, Tag } from '../values/values.js';
+import type { Part } from '../wire/attempt.js';
 import { apply, fromQuantity, holds, kindOf, type Quantity, widened } from './arithmetic.js';
 import type { Operator, Relation } from './expression.js';
 
@@ -43,7 +44,11 @@ const TYPES: Readonly<Partial<Record<Layout['kind'], readonly [number, string]>>
   duration: [8, 'duration'],
   any: [9, 'any'],
 };
+const SAFE_INTEGER = [10, 'integer'] as const;
+const FIRST_VERSION_WITH_SAFE_INTEGERS = 12;
 const ABSENT_IS_NULL = 0;
+/** The leader then denies the attempt, as only the client can tell a zero from a field that has been renamed. */
+const ABSENT_IS_UNKNOWN = 2;
 
 export interface Result {
   readonly written: Map<Key, Quantity>;
@@ -71,17 +76,25 @@ export class Program {
     }
   }
 
-  /** Takes its place among the transaction's updates that return values. */
-  encode(ordinal: number): Uint8Array {
+  /** Takes its place among the transaction's updates that return values. A cluster without safe integers is told of longs. */
+  encode(ordinal: number, hasSafeIntegers = true): Uint8Array {
     return new Writer()
       .varint(ordinal)
-      .list(this.names, (out, name) => out.key(name).byte(this.#typeOf(name)[0]).byte(ABSENT_IS_NULL))
+      .list(this.names, (out, name) => {
+        const type = this.#typeOf(name);
+        out.key(name).byte((type === SAFE_INTEGER && !hasSafeIntegers ? TYPES.bigint! : type)[0]);
+        return out.byte(this.isZeroIfMissing(name) ? ABSENT_IS_UNKNOWN : ABSENT_IS_NULL);
+      })
       .list(this.code, (out, instruction) => {
         out.byte(OPS.indexOf(instruction.op));
         if ('value' in instruction) out.bytes(encodeConstant(instruction.value));
         return 'name' in instruction ? out.varint(this.names.indexOf(instruction.name)) : out;
       })
       .finish();
+  }
+
+  isZeroIfMissing(name: Key): boolean {
+    return layoutOfField(this.layout, name)?.isRequired === true;
   }
 
   /** Evaluates it, given each field's value before. There is no result if a comparison is false. */
@@ -120,20 +133,31 @@ export class Program {
 
   #typeOf(name: Key): readonly [number, string] {
     const declared = layoutOfField(this.layout, name);
-    const type = declared && TYPES[declared.isInteger ? 'bigint' : declared.kind];
+    const type = declared && (declared.isInteger ? SAFE_INTEGER : TYPES[declared.kind]);
     if (!type) throw new TypeError(`the shape has no number, instant or duration at '${textOfKey(name)}'`);
     return type;
   }
 
   #fit(name: Key, given: Quantity | null): Quantity {
-    const [[, kind], field] = [this.#typeOf(name), `the field '${textOfKey(name)}'`];
+    const type = this.#typeOf(name);
+    const [kind, field] = [type[1], `the field '${textOfKey(name)}'`];
     if (given === null) throw new TypeError(`${field} cannot take a computed null`);
     const value = widened(given, kind);
     if (kind === 'any') return value;
     if (kindOf(value) !== kind) throw new TypeError(`${field} cannot take a value of type ${kindOf(value)}`);
-    if (typeof value === 'number' && Math.abs(value) >= 2 ** 53) throw new RangeError(`${value} overflows ${field}`);
+    const number = typeof value === 'number' ? value : type === SAFE_INTEGER ? value.units : 0;
+    if (number >= 2 ** 53 || number <= -(2 ** 53)) throw new RangeError(`${number} overflows ${field}`);
     return value;
   }
+}
+
+/** Returns the part as a cluster of this version can read it. */
+export function withProgramsFor(version: number, part: Part): Part {
+  if (version >= FIRST_VERSION_WITH_SAFE_INTEGERS) return part;
+  const writes = part.writes.map((write) =>
+    write.kind === 'compute' && write.olderProgram ? { ...write, program: write.olderProgram() } : write,
+  );
+  return { ...part, writes };
 }
 
 export const fieldsWritten = ({ written }: Result): Fields =>

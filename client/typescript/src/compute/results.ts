@@ -26,7 +26,7 @@ export class Results {
     return Object.defineProperty({} as UpdateResult<T>, 'values', {
       get() {
         const object = find();
-        if (object) return decodeObject(object, layout);
+        if (object) return decodeObject(object, layout && { ...layout, primitives: [] });
         throw new Error(
           'An update has a result only once its run of the body has committed. Return it from the body, and read it afterwards. After an unknown outcome, resolve gives the results.',
         );

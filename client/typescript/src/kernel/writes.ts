@@ -21,6 +21,8 @@ export type Write =
       key: Key;
       object: Uint8Array;
       program: Uint8Array;
+      /** Returns the program for a cluster that has no safe integers. */
+      olderProgram?: () => Uint8Array;
       /** Returns the patch that a leader would make of an object, or why it would deny the attempt. */
       atLeader: (object: Uint8Array | undefined) => Uint8Array | 'falseGuard' | 'error';
     }

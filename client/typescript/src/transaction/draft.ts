@@ -5,6 +5,7 @@ import { type Extracts, NOTHING } from '../remote/extracts.js';
 import type { Glimpses } from '../remote/glimpses.js';
 import { RemoteWriter } from '../remote/remote-writer.js';
 import type { ShareIdentity } from '../view/share-identity.js';
+import { withProgramsFor } from '../compute/program.js';
 import { Results } from '../compute/results.js';
 import type { Snapshot } from '../view/snapshot.js';
 import type { ReadContext } from '../view/read-context.js';
@@ -178,7 +179,7 @@ export class Draft extends TrackedReads implements Transaction {
 
   /** Adds what the leader needs to judge blind writes, as far as this version of the protocol has it. */
   withDeclarations(part: Part, version: number): Part {
-    const typed = this.edits.withSampledTypes(part);
+    const typed = this.edits.withSampledTypes(withProgramsFor(version, part));
     return this.unknownFields.withGuards(typed, version);
   }
 

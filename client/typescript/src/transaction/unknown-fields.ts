@@ -4,9 +4,10 @@ import { entryOf } from '../kernel/maps.js';
 import { describeKey } from '../values/collection-keys.js';
 import { knownFieldsOf } from '../values/known-fields.js';
 import { isNew, markOf, meetRecord, type Origin, OUTDATED, type PlainRecord, placeOf } from '../values/marks.js';
+import { missingField } from '../values/missing-fields.js';
 import { valueIn } from '../values/objects.js';
 import { describeShape, walk } from '../values/parts.js';
-import { type Layout, missingPrimitive } from '../values/shape.js';
+import type { Layout } from '../values/shape.js';
 import { decodeValue, encodeContent, type Position, topOf } from '../values/values.js';
 import { FIRST_VERSION_WITH_KNOWN_FIELDS, type Guard, type Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
@@ -145,7 +146,7 @@ export function judgeRecord(
   if (layout?.fields) {
     const isCarried = (name: Key) => isWhole && carried.some(([other]) => other === name);
     for (const name of fields.keys()) if (!isCarried(name)) requireInShape(site, at, name);
-    const missing = carried.length > 0 && missingPrimitive(layout, fields);
+    const missing = carried.length > 0 && missingField(layout, fields);
     if (missing) throw refusalAt(site, missing);
   }
   const wasRead = mark !== undefined && isWhole && (mark.signature ?? layout?.signature) === layout?.signature;

@@ -3,6 +3,7 @@ import { matches, NO_BYTES, readFields, writeFields } from '../kernel/fields.js'
 import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
 import { markingAll, placeOf } from './marks.js';
+import { isReadForMissing } from './missing-fields.js';
 import { type Layout, layoutOfField } from './shape.js';
 import { decodeValue, encodeContent, encodeValue, fieldsIn, isRecord, recordOf, Tag } from './values.js';
 
@@ -53,6 +54,8 @@ export function matchesAsRead(object: Uint8Array, expected: Uint8Array, layout?:
   const fields = readFields(object);
   // Release 0.2.0 could leave a plain value beside the fields of a record.
   if (fields.size > 1) fields.delete(PLAIN_FIELD);
+  for (const [name, value] of names)
+    if (!fields.has(name) && isReadForMissing(value, layoutOfField(layout, name))) fields.set(name, value);
   const guarded = writeFields(new Map([...fields].filter(([name]) => names.has(name))));
   try {
     return (

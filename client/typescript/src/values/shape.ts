@@ -1,4 +1,4 @@
-import { type Key, keyOfText, textOfKey } from '../kernel/keys.js';
+import { type Key, keyOfText } from '../kernel/keys.js';
 import type { Decimal, Duration, Instant, Ref, Uuid } from './types.js';
 
 interface Scalars {
@@ -17,7 +17,7 @@ interface Scalars {
 
 /**
  * A type as it is known at run time. It is the name of a scalar, an object with the shape of each field, `[shape]` for the elements of an
- * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`. A union lists the
+ * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`, and any other is `optional`. A union lists the
  * fields of all its members. `'any'` turns off all checks for its part.
  */
 export type Shape<V> = unknown extends V
@@ -42,10 +42,7 @@ type ShapeOf<V, MayBeMissing> = [V] extends [Scalar]
       ? readonly [Shape<Element>]
       : { readonly [Name in NamesIn<V>]: Shape<FieldIn<V, Name>> };
 
-/** Only for a primitive does the mark matter at run time, so only there is it demanded. */
-type Marked<Name extends string, MayBeMissing> = MayBeMissing extends false
-  ? Name
-  : `${Name}?` | Exclude<Name, (typeof PRIMITIVES)[number]>;
+type Marked<Name extends string, MayBeMissing> = MayBeMissing extends false ? Name : `${Name}?`;
 
 type NamesIn<V> = V extends unknown ? keyof V : never;
 type FieldIn<V, Name> = V extends unknown ? (Name extends keyof V ? V[Name] : undefined) : never;
@@ -83,11 +80,15 @@ export interface Layout {
   readonly kind: ValueKind | 'any';
   /** Whether it is a primitive without a `?`. */
   readonly isRequired?: boolean;
+  /** Whether it is declared as one that may be missing. */
+  readonly isOptional?: boolean;
   /** Whether it is a number that must be whole, as Java could not read a fraction as an `int` or a `long`. */
   readonly isInteger?: boolean;
   readonly element?: Layout;
   readonly key?: Layout | undefined;
   readonly fields?: ReadonlyMap<Key, Layout>;
+  /** The names of those fields that are required. */
+  readonly primitives?: readonly Key[];
   /** Is the same for all records that declare the same fields. */
   readonly signature?: string;
 }
@@ -113,11 +114,19 @@ const PRIMITIVES = ['number', 'integer', 'bigint', 'boolean'] as const;
 
 const signatureOf = (names: Iterable<Key>): string => [...names].sort().join('\0');
 
+const OPTIONAL = Symbol.for('hawser.optional');
+
+/** Declares that a nested record or collection may be missing, as `?` does for a scalar. */
+export const optional = <const S extends object>(shape: S): S => ({ [OPTIONAL]: shape }) as S;
+
 /** A shape may contain itself, through a getter. */
 export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): Layout {
   const kind = typeof shape === 'string' && NAMES.find((name) => name === shape || `${name}?` === shape);
   const isRequired = PRIMITIVES.some((name) => name === shape);
-  if (kind) return kind === 'integer' ? { kind: 'number', isRequired, isInteger: true } : { kind, isRequired };
+  const marks = { isRequired, isOptional: kind !== shape };
+  if (kind) return kind === 'integer' ? { kind: 'number', isInteger: true, ...marks } : { kind, ...marks };
+  if (OPTIONAL in Object(shape))
+    return { ...layoutOf((shape as { [OPTIONAL]: unknown })[OPTIONAL], begun), isOptional: true };
   if (Array.isArray(shape) && (shape.length === 1 || shape.length === 2)) {
     const [element, key] = shape.map((part) => layoutOf(part, begun)).reverse();
     return { kind: 'collection', element: element!, key };
@@ -129,10 +138,16 @@ export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): La
   }
   const known = begun.get(shape);
   if (known) return known;
-  const fields = new Map<Key, Layout>();
-  const layout = { kind: 'record', fields, signature: signatureOf(Object.keys(shape).map(keyOfText)) } as const;
+  const [fields, primitives] = [new Map<Key, Layout>(), [] as Key[]];
+  const layout = {
+    kind: 'record',
+    fields,
+    primitives,
+    signature: signatureOf(Object.keys(shape).map(keyOfText)),
+  } as const;
   begun.set(shape, layout);
   for (const [name, field] of Object.entries(shape)) fields.set(keyOfText(name), layoutOf(field, begun));
+  for (const [name, { isRequired }] of fields) if (isRequired) primitives.push(name);
   return layout;
 }
 
@@ -142,19 +157,6 @@ export const nameOf = ({ kind, isInteger }: Layout): string => (isInteger ? 'int
 /** Tells whether a value of the layout can be or hold a record whose fields it names. */
 export const holdsRecords = (layout: Layout | undefined): boolean =>
   layout !== undefined && (layout.kind === 'record' || holdsRecords(layout.element) || holdsRecords(layout.key));
-
-/** For a record with unknown fields, words the first primitive that it lacks. That has most likely been renamed, or is misspelt. */
-export function missingPrimitive(layout: Layout, fields: ReadonlyMap<Key, unknown>): string | undefined {
-  const [name, missing] = [...layout.fields!].find(([name, { isRequired }]) => isRequired && !fields.has(name)) ?? [];
-  if (!missing) return undefined;
-  const unknown = [...fields.keys()]
-    .filter((other) => !layout.fields!.has(other))
-    .map((other) => `'${textOfKey(other)}'`);
-  return (
-    `The record lacks '${textOfKey(name!)}', and has ${unknown.join(', ')}, which the shape lacks. ` +
-    `Correct the name in the shape, or if the field may be missing, declare it '${nameOf(missing)}?'.`
-  );
-}
 
 export const layoutOfField = (record: Layout | undefined, name: Key): Layout | undefined =>
   record?.kind === 'any' ? record : record?.fields?.get(name);

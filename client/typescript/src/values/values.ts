@@ -14,44 +14,13 @@ import { MalformedError, Reader } from '../kernel/reader.js';
 import { narrowed, toI64, Writer } from '../kernel/writer.js';
 import { toSafeNumber } from './collection-keys.js';
 import { formsOf, marked, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
+import { isZero, missingField, ZEROS } from './missing-fields.js';
 import { compareNumbers, decimalOf, isNumeric, type Numeric } from './numbers.js';
-import {
-  ANY,
-  type Layout,
-  layoutOfElement,
-  layoutOfField,
-  layoutOfKey,
-  missingPrimitive,
-  nameOf,
-  type ValueKind,
-} from './shape.js';
+import { ANY, type Layout, layoutOfElement, layoutOfField, layoutOfKey, nameOf, type ValueKind } from './shape.js';
+import { KINDS, Tag } from './tags.js';
 import { Decimal, Duration, Instant, Opaque, Ref, revived, Uuid } from './types.js';
 
-export const Tag = {
-  null: 0x00,
-  false: 0x01,
-  true: 0x02,
-  integer: 0x03,
-  float: 0x04,
-  string: 0x05,
-  bytes: 0x06,
-  list: 0x07,
-  set: 0x08,
-  map: 0x09,
-  record: 0x0a,
-  uuid: 0x0b,
-  instant: 0x0c,
-  duration: 0x0d,
-  decimal: 0x0e,
-  ref: 0x0f,
-} as const;
-
-/** The kind of each tag's values. Null, and a tag that this version lacks, fit any shape. */
-export const KINDS: readonly (ValueKind | undefined)[] = [
-  undefined,
-  ...(['boolean', 'boolean', 'number', 'number', 'string', 'bytes'] as const),
-  ...(['collection', 'collection', 'collection', 'record', 'uuid', 'instant', 'duration', 'decimal', 'ref'] as const),
-];
+export { KINDS, Tag };
 
 const COLLECTIONS: Readonly<Record<number, string>> = { [Tag.list]: 'a list', [Tag.set]: 'a set', [Tag.map]: 'a map' };
 
@@ -69,6 +38,8 @@ const CANONICAL_NAN = 0x7ff8000000000000n;
 const SAFE_INTEGER_BYTES = 8;
 /** A stored form that shows a field to hold decimals, and has no digits to lend. */
 export const SOME_DECIMAL: Key = String.fromCharCode(Tag.decimal);
+/** The stored form of a field that is missing, and is read as zero or false. */
+const LEFT_OUT: Key = '';
 const NEGATIVE_ZERO: Key = '\x04\x80\0\0\0\0\0\0\0';
 
 /** A `Map` or `Set` would turn a negative zero into 0, which may be another of its keys. It leaves a `Number` object as it is. */
@@ -199,6 +170,12 @@ class Encoder {
     const [forms, fields]: [readonly StoredForm[], Fields] = [this.keepsForms ? formsOf(record) : NO_FORMS, new Map()];
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
+      if (
+        forms.length > 0 &&
+        isZero(value) &&
+        forms.some(([name, stored]) => name === field.name && stored === LEFT_OUT)
+      )
+        continue;
       if (!isNull(value) || (value === null && this.#formsAt(field, forms, Tag.null).length > 0))
         fields.set(field.name, this.encode(value, field, forms));
     }
@@ -351,20 +328,29 @@ function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, 
 function decodeRecord(input: Reader, bytes: Uint8Array, layout: Layout | undefined, place: string): PlainRecord {
   const forms: StoredForm[] = [];
   const record: PlainRecord = {};
-  let hasUnknownFields = false;
+  let [hasUnknownFields, primitives] = [false, 0];
   while (input.hasMore) {
     const name = input.name();
     const ofField = layout && layoutOfField(layout, keyOfText(name));
     hasUnknownFields ||= layout !== undefined && !ofField;
-    const value = decodeField(input, name, ofField, forms, place);
-    if (name !== '__proto__') record[name] = value;
-    else Object.defineProperty(record, name, { value, enumerable: true, writable: true, configurable: true });
+    if (ofField?.isRequired) primitives++;
+    setField(record, name, decodeField(input, name, ofField, forms, place));
   }
-  if (!hasUnknownFields) return marked(record, layout, forms);
-  const fields = fieldsIn(bytes)!;
-  const [origin, missing] = [meetRecord(fields, layout, place), missingPrimitive(layout!, fields)];
+  const fields = hasUnknownFields ? fieldsIn(bytes)! : undefined;
+  const [origin, missing] = fields ? [meetRecord(fields, layout, place), missingField(layout!, fields)] : [];
   if (missing) throw new TypeError(missing);
+  if (layout?.primitives && primitives < layout.primitives.length) {
+    for (const name of layout.primitives.filter((name) => !Object.hasOwn(record, textOfKey(name)))) {
+      setField(record, textOfKey(name), ZEROS[layout.fields!.get(name)!.kind]);
+      forms.push([name, LEFT_OUT]);
+    }
+  }
   return marked(record, layout, forms, origin);
+}
+
+function setField(record: PlainRecord, name: string, value: unknown): void {
+  if (name !== '__proto__') record[name] = value;
+  else Object.defineProperty(record, name, { value, enumerable: true, writable: true, configurable: true });
 }
 
 /** Most fields are strings and small integers. Those are read where they lie, as a view of their bytes would cost more than all else. */

@@ -18,7 +18,9 @@ public enum FieldType {
     INSTANT,
     DURATION,
     /** Nothing is declared, so each value keeps the kind that it has. */
-    ANY;
+    ANY,
+    /** A whole number that JavaScript's number holds exactly. It exists from version 12. */
+    SAFE_INTEGER;
 
     /** Returns the operand as a value of this type, or null if it is of a kind that does not widen to that. */
     @Nullable
@@ -34,13 +36,14 @@ public enum FieldType {
             case SHORT -> ((Long) value).shortValue() == (Long) value;
             case INT -> ((Long) value).intValue() == (Long) value;
             case NUMBER -> Math.abs((Double) value) < 0x1p53;
+            case SAFE_INTEGER -> -(1L << 53) < (Long) value && (Long) value < 1L << 53;
             default -> true;
         };
     }
 
     Object zero() {
         return switch (this) {
-            case BYTE, SHORT, INT, LONG, ANY -> (Object) 0L;
+            case BYTE, SHORT, INT, LONG, ANY, SAFE_INTEGER -> (Object) 0L;
             case DOUBLE, NUMBER -> 0d;
             case DECIMAL -> BigDecimal.ZERO;
             case INSTANT -> Instant.EPOCH;
