@@ -3,7 +3,8 @@ import { FETCH_IN_BODY, fetchWith } from './remote/fetch.js';
 import { valuesIn } from './compute/results.js';
 import type { ConnectionState } from './connection/connection.js';
 import { requireSendable } from './connection/requests.js';
-import { defaultOpener, type SocketOpener, urlOf } from './connection/socket.js';
+import { knockingFirst } from './connection/knocking.js';
+import { defaultOpener, isInBrowser, type SocketOpener, urlOf } from './connection/socket.js';
 import { Tokens, type TokenSource } from './connection/tokens.js';
 import { Engine } from './engine.js';
 import {
@@ -100,7 +101,8 @@ export class Hawser extends Handle {
     requireNumbers({ deadlineMs });
     const startMs = performance.now();
     await tokens.fetchFirst(deadlineMs);
-    const openSocket = options.openSocket ?? (await defaultOpener());
+    const opener = options.openSocket ?? (await defaultOpener());
+    const openSocket = isInBrowser() ? knockingFirst(opener) : opener;
     const engine = new Engine(urls, openSocket, tokens, options.shortcuts ?? defaultShortcutPolicy());
     await engine.connect(deadlineMs - (performance.now() - startMs));
     return new Hawser(engine, deadlineMs);

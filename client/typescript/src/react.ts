@@ -1,5 +1,6 @@
 'use client';
 
+import * as React from 'react';
 import {
   createContext,
   createElement,
@@ -8,6 +9,7 @@ import {
   useCallback,
   useContext,
   useEffect,
+  useInsertionEffect,
   useMemo,
   useRef,
   useState,
@@ -25,6 +27,8 @@ import type { ReadContext } from './view/read-context.js';
 import { LiveQuery } from './watch/live-query.js';
 
 const LOOK_AGAIN_MS = 1000;
+
+const CAN_HIDE = 'Activity' in React;
 
 const HawserContext = createContext<Hawser | undefined>(undefined);
 
@@ -55,6 +59,7 @@ export function HawserProvider(props: HawserProviderProps): ReactNode {
   const { value, error } = useOpened(
     () => Hawser.connect(addresses, { ...props, token: typeof token === 'function' ? currentToken : token }),
     [String(addresses), typeof token === 'function' || token, deadlineMs, tries],
+    { outlastsHiding: true },
   );
 
   if (error && renderError) return renderError(error, () => setTries(tries + 1));
@@ -82,7 +87,10 @@ export function useShare(name: string, { create = false, ranges }: ShareOptions 
   // A component that mounts while the page is cut off gets the copy that the others show.
   const open = async () =>
     hawser.holdAgain(name, ranges) ?? (create ? hawser.create(name) : hawser.open(name, { ranges }));
-  const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)], closeSoon);
+  const { value, error } = useOpened(open, [hawser, name, create, JSON.stringify(keysOf(ranges).list)], {
+    close: closeSoon,
+    outlastsHiding: true,
+  });
   const subscribe = useCallback((onChange: () => void) => hawser.watchWithoutKeepingRanges(onChange), [hawser]);
   const isDeleted = () => value?.isDeleted;
   if (useSyncExternalStore(subscribe, isDeleted, isDeleted)) throw new ShareDeletedError(name);
@@ -93,16 +101,42 @@ export function useShare(name: string, { create = false, ranges }: ShareOptions 
 /** React runs all of a render's cleanups before its effects. A view that replaces another must still find the share open. */
 const closeSoon = (share: Share) => queueMicrotask(() => share.close());
 
-/** Opens something, and closes it when the dependencies change or the component unmounts, even if it arrives only later. */
+/**
+ * Opens something, and closes it when the dependencies change or the component unmounts, even if it arrives only later.
+ *
+ * An `Activity` that hides a component ends its effects too. What outlasts that stays open, as the components that render only with it
+ * would lose their state. Only an insertion effect tells hiding from unmounting.
+ */
 function useOpened<T extends { close(): void }>(
   open: () => Promise<T>,
   dependencies: DependencyList,
-  close = (value: T) => value.close(),
+  { close = (value: T) => value.close(), outlastsHiding = false } = {},
 ): { value?: T; error?: Error } {
   // A render comes before the effects of its change, and must not be given what was opened for the old dependencies.
-  const request = useMemo(() => ({}), dependencies);
+  const request = useMemo<{ isMounted?: boolean; isHidden?: boolean; end?: (() => void) | undefined }>(
+    () => ({}),
+    dependencies,
+  );
   const [result, setResult] = useState<{ request: object; value?: T; error?: Error }>();
+  useInsertionEffect(() => {
+    request.isMounted = true;
+    return () => {
+      request.isMounted = false;
+      if (request.isHidden) request.end?.();
+    };
+  }, [request]);
   useEffect(() => {
+    request.isHidden = false;
+    request.end ??= begin();
+    return () => {
+      request.isHidden = outlastsHiding && CAN_HIDE && request.isMounted === true;
+      if (request.isHidden) return;
+      setResult(undefined);
+      request.end?.();
+    };
+  }, [request]);
+
+  function begin(): () => void {
     let isWanted = true;
     let opened: T | undefined;
     open().then(
@@ -111,10 +145,11 @@ function useOpened<T extends { close(): void }>(
     );
     return () => {
       isWanted = false;
-      setResult(undefined);
+      request.end = undefined;
       if (opened) close(opened);
     };
-  }, [request]);
+  }
+
   return result?.request === request ? result : {};
 }
 

@@ -4,7 +4,7 @@ import { ClusterPanel } from './cluster/ClusterPanel';
 import { CutOffBanner, Header } from './Header';
 import { Inventory } from './inventory/Inventory';
 import { PortMap } from './map/PortMap';
-import { MoveLog } from './moves/MoveLog';
+import { Failures, MoveLog } from './moves/MoveLog';
 import { useMoves } from './moves/useMoves';
 import type { Area } from './port/model';
 import type { Port } from './port/port';
@@ -28,6 +28,7 @@ export function App({ port }: { port: Port }) {
           onLook={setLookingAt}
           onMove={startMove}
         />
+        <Failures moves={moves} />
       </main>
       <aside>
         <section className="panel">

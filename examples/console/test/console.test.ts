@@ -75,6 +75,8 @@ test('a container is found by its number, however that is typed', async () => {
   for (const [typed, answer] of [
     [number.toLowerCase().replace(' ', ''), new RegExp(`^${number} was just seen at Customs.* ${place.slice(-3)}$`)],
     [number.slice(-3), new RegExp(`${number} is at Customs[^;]* ${place.slice(-3)}`)],
+    [number.toLowerCase().replace(' ', '-'), new RegExp(`^${number} was just seen at Customs`)],
+    [`${number.slice(0, 4)} ${number.slice(-3)}`, new RegExp(`${number} is at Customs`)],
     ['<b>', /^<B> is not in the port$/],
   ] as const) {
     await ada.page.getByRole('searchbox').fill(typed);
@@ -148,6 +150,50 @@ test('cut off, a page shows its age and refuses moves, and then catches up', asy
   await banner.waitFor({ state: 'detached' });
   await expect.poll(async () => (await ada.boxesIn(RAIL)).get(there!)).toBe(theirs![1]);
   expect((await ada.boxesIn(CUSTOMS)).get(mine![0])).toBe(mine![1]);
+});
+
+// journal/bugs/the-example-pages-hide-or-keep-their-news.md
+test('Escape ends a drag without a move', async () => {
+  const [from, number] = [...(await ada.boxesIn(CUSTOMS))][0]!;
+  const moves = await ada.page.locator('.moves li').count();
+
+  await ada.carry(from, (await ada.emptyPlacesIn(RAIL))[0]!);
+  await ada.page.keyboard.press('Escape');
+  await ada.drop();
+
+  await expect.poll(() => ada.seesAt(number, from)).toBe(true);
+  expect(await ada.page.locator('.moves li').count()).toBe(moves);
+});
+
+test('a small page that is cut off shows each failure in view, and keeps no old answer or notice', async () => {
+  const cy = await Planner.sitDown(browser, address, 'Cy');
+  onTestFinished(() => cy.leave());
+  await cy.page.setViewportSize({ width: 720, height: 800 });
+  const [from, number] = [...(await cy.boxesIn(CUSTOMS))][0]!;
+  const answer = () => cy.page.locator('.finder output').innerText();
+  const search = (text: string) =>
+    cy.page
+      .getByRole('searchbox')
+      .fill(text)
+      .then(() => cy.page.keyboard.press('Enter'));
+  await search(number);
+  await expect.poll(answer).toContain(`${number} was just seen`);
+  cy.link.cut();
+  await cy.page.getByText('Cut off from the cluster').waitFor();
+
+  await search('MERU 000000');
+  expect(await answer()).toContain('MERU 000000');
+  await cy.move(from, (await cy.emptyPlacesIn(CUSTOMS))[0]!);
+  const inView = await cy.page.waitForFunction(() => {
+    const failure = document.querySelector<HTMLElement>('.failures p');
+    return failure && failure.getBoundingClientRect().bottom <= innerHeight && failure.innerText;
+  });
+  expect(await inView.jsonValue()).toMatch(new RegExp(`${number}.*cut off`));
+  await cy.page.getByText('Do next').last().click();
+  await cy.page.getByText('was not moved up').waitFor();
+
+  await expect.poll(() => cy.page.locator('.crane .notice, .failures p').count()).toBe(0);
+  await expect.poll(answer).toBe('MERU 000000 cannot be looked up for now');
 });
 
 test('a page shows where the others look, until they leave', async () => {

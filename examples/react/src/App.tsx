@@ -1,14 +1,23 @@
 import { KeyOccupiedError, type Hawser, type Share, type Transaction } from '@hawser/client';
-import { HawserProvider, useConnectionState, useHawser, useLiveQuery, useShare } from '@hawser/client/react';
-import { type SyntheticEvent, useMemo, useRef, useState } from 'react';
+import {
+  HawserProvider,
+  useConnectionState,
+  useHawser,
+  useLiveQuery,
+  useShare,
+  useSnapshotAge,
+} from '@hawser/client/react';
+import { type SyntheticEvent, useMemo, useState } from 'react';
 import { ErrorBoundary } from './ErrorBoundary';
+import { Failure } from './Failure';
+import { useNotices } from './useNotices';
 
 export function App({ addresses }: { addresses: string }) {
   return (
     <HawserProvider
       addresses={addresses}
       fallback={<p>Connecting…</p>}
-      renderError={(error, retry) => <button onClick={retry}>{error.message} Try again</button>}
+      renderError={(error, retry) => <Failure what="The cluster cannot be reached." error={error} retry={retry} />}
     >
       <ErrorBoundary>
         <Gate name="gate/north" />
@@ -28,16 +37,8 @@ function Trucks({ share }: { share: Share }) {
   const waiting = useLiveQuery(hawser, (now) => [...trucks.entries(now)], [trucks]);
   const state = useConnectionState(hawser);
   const [typed, setTyped] = useState('');
-  const [notices, setNotices] = useState<Record<number, string | undefined>>({});
-  const lastCall = useRef(0);
-
-  // Calls overlap, and end in any order. So each has a notice of its own.
-  async function run(what: string, body: (tx: Transaction) => void) {
-    const call = ++lastCall.current;
-    const say = (text?: string) => setNotices((all) => ({ ...all, [call]: text && `${what}: ${text}` }));
-    say('saving…');
-    say(await save(hawser, body, say));
-  }
+  const { notices, report, dismiss } = useNotices();
+  const run = (what: string, body: (tx: Transaction) => void) => report(what, (say) => save(hawser, body, say));
 
   function arrive(event: SyntheticEvent) {
     event.preventDefault();
@@ -52,6 +53,7 @@ function Trucks({ share }: { share: Share }) {
   return (
     <main>
       <h1>Trucks at the gate ({state})</h1>
+      {state !== 'connected' && <Age hawser={hawser} />}
       <form onSubmit={arrive}>
         <label>
           Plate <input value={typed} onChange={(event) => setTyped(event.target.value)} />
@@ -66,9 +68,20 @@ function Trucks({ share }: { share: Share }) {
         ))}
       </ul>
       {!waiting && <p>The list cannot be read for now.</p>}
-      <div role="alert">{Object.entries(notices).map(([call, text]) => text && <p key={call}>{text}</p>)}</div>
+      <div role="alert">
+        {notices.map(({ call, what, text, hasEnded }) => (
+          <p key={call}>
+            {what}: {text}
+            {hasEnded && <button className="dismiss" aria-label="Dismiss" onClick={() => dismiss(call)} />}
+          </p>
+        ))}
+      </div>
     </main>
   );
+}
+
+function Age({ hawser }: { hawser: Hawser }) {
+  return <p>This is the list as it was {Math.ceil(useSnapshotAge(hawser) / 1000)} s ago.</p>;
 }
 
 /** Returns nothing if the transaction has committed, and otherwise what to tell the user. */

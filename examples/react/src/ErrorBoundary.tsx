@@ -1,4 +1,5 @@
 import { Component, type ReactNode } from 'react';
+import { Failure } from './Failure';
 
 /** Shows why a share could not be opened. Without a boundary, React would leave the page blank. */
 export class ErrorBoundary extends Component<{ children: ReactNode }, { error?: Error | undefined }> {
@@ -11,10 +12,6 @@ export class ErrorBoundary extends Component<{ children: ReactNode }, { error?: 
   override render() {
     const { error } = this.state;
     if (!error) return this.props.children;
-    return (
-      <p role="alert">
-        {error.message} <button onClick={() => this.setState({ error: undefined })}>Try again</button>
-      </p>
-    );
+    return <Failure what="The list cannot be shown." error={error} retry={() => this.setState({ error: undefined })} />;
   }
 }

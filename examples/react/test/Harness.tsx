@@ -1,6 +1,6 @@
 import type { Hawser } from '@hawser/client';
 import { HawserProvider, useHawser, useLiveQuery, useShare } from '@hawser/client/react';
-import { StrictMode } from 'react';
+import { Activity, StrictMode, useState } from 'react';
 import { createRoot } from 'react-dom/client';
 
 // Runs in the page, where a test can mount, change and unmount a provider, which the example itself never does.
@@ -22,6 +22,28 @@ export function render(addresses: string | undefined, shares: string[] = []): vo
       )}
     </StrictMode>,
   );
+}
+
+/** Shows or hides a provider, below which a draft is kept while a share is open. */
+export function renderActivity(addresses: string, mode: 'visible' | 'hidden'): void {
+  root.render(
+    <StrictMode>
+      <Activity mode={mode}>
+        <HawserProvider addresses={addresses}>
+          <DraftOnceOpen />
+        </HawserProvider>
+      </Activity>
+    </StrictMode>,
+  );
+}
+
+function DraftOnceOpen() {
+  return useShare('a', { create: true }) && <Draft />;
+}
+
+function Draft() {
+  const [text, setText] = useState('');
+  return <input aria-label="Draft" value={text} onChange={({ target }) => setText(target.value)} />;
 }
 
 /** Lists the slots of each share in a component of its own. */

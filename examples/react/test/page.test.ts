@@ -289,3 +289,80 @@ test.for([
   expect([...letters].filter((letter) => stored.includes(letter)).join('')).toBe(stored);
   await expect.poll(() => page.getByLabel('Note').inputValue()).toBe(stored);
 });
+
+// journal/bugs/a-hidden-provider-loses-its-childrens-state.md
+test("a provider that an Activity hides keeps its children's state, and leaves nothing when it unmounts", async () => {
+  const { page, proxy, sockets, call } = await visitHarness();
+  const draft = page.getByLabel('Draft');
+  await call('renderActivity', proxy.address, 'visible');
+  await draft.fill('half a thought');
+
+  for (const mode of ['hidden', 'visible', 'hidden'] as const) {
+    await call('renderActivity', proxy.address, mode);
+    await draft.waitFor({ state: mode });
+    expect(await draft.evaluateAll((all) => all.map((it) => (it as HTMLInputElement).value))).toEqual([
+      'half a thought',
+    ]);
+  }
+
+  await call('render', null);
+  await expect.poll(() => sockets.opened - sockets.closed).toBe(0);
+});
+
+// journal/bugs/chromium-holds-back-a-reconnect.md
+test('a page that is cut off spends few WebSockets on finding out, as Chromium would hold back the next', async () => {
+  const proxy = await Proxy.to(addresses);
+  onTestFinished(() => proxy.close());
+  const tries = { sockets: 0, answered: 0, failed: 0 };
+  const isToProxy = (url: string) => url.includes(proxy.address) && !url.includes('?');
+  const page = await visit(async (it) => {
+    it.on('websocket', (socket) => void (isToProxy(socket.url()) && tries.sockets++));
+    it.on('response', (response) => void (isToProxy(response.url()) && tries.answered++));
+    it.on('requestfailed', (request) => void (isToProxy(request.url()) && tries.failed++));
+  }, `?addresses=${proxy.address}`);
+  await expect.poll(() => tries.answered).toBeGreaterThan(0);
+  tries.sockets = tries.failed = 0;
+
+  proxy.cut();
+  await expect.poll(() => tries.sockets + tries.failed, { timeout: 120_000 }).toBeGreaterThan(16);
+  expect(tries.sockets).toBeLessThan(8);
+  proxy.heal();
+
+  await page.getByText('(connected)').waitFor();
+});
+
+// journal/bugs/the-example-pages-hide-or-keep-their-news.md
+test('a page warns of leaving while it saves, shows its age when cut off, and drops notices that are over', async () => {
+  const [page, proxy] = await visitByProxy();
+  const notices = () => page.getByRole('alert').locator('p').allInnerTexts();
+  const warnsOfLeaving = () => page.evaluate("!dispatchEvent(new Event('beforeunload', { cancelable: true }))");
+
+  proxy.hold('toProcess');
+  await enter(page, 'HELD');
+  await expect.poll(warnsOfLeaving).toBe(true);
+  proxy.heal();
+  await expect.poll(notices).toEqual([]);
+  await expect.poll(warnsOfLeaving).toBe(false);
+
+  proxy.cut();
+  await page.getByText(/as it was \d+ s ago/).waitFor();
+  for (const plate of ['RETRIED', 'GIVEN UP']) await enter(page, plate);
+  await expect.poll(notices).toEqual(Array(2).fill(expect.stringContaining('not saved')));
+  proxy.heal();
+  await page.getByText('(connected)').waitFor();
+  await enter(page, 'RETRIED');
+  await expect.poll(notices).toEqual([expect.stringContaining('GIVEN UP')]);
+  await page.getByRole('button', { name: 'Dismiss' }).click();
+  await expect.poll(notices).toEqual([]);
+});
+
+test('a page that cannot connect says so in a sentence', async () => {
+  const [page, proxy] = await Promise.all([newPage(browser), Proxy.to(addresses)]);
+  onTestFinished(() => (proxy.close(), page.close()));
+  proxy.cut();
+
+  await page.goto(`${server.resolvedUrls!.local[0]}?addresses=${proxy.address}`);
+
+  expect(await page.getByRole('button').innerText()).toBe('Try again');
+  expect((await page.getByRole('alert').innerText()).length).toBeLessThan(80);
+});

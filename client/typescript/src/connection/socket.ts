@@ -1,6 +1,7 @@
 /** As much of a WebSocket as the client needs. A browser's fits, and so does that of the package `ws`. */
 export interface Socket {
   binaryType: string;
+  readonly url?: string;
   readonly bufferedAmount?: number;
   addEventListener(type: 'open' | 'close', listener: () => void): void;
   addEventListener(type: 'error', listener: (event: object) => void): void;
@@ -12,6 +13,11 @@ export interface Socket {
 }
 
 export type SocketOpener = (url: string) => Socket;
+
+export function isInBrowser(): boolean {
+  const { process } = globalThis as { process?: { versions?: { node?: string } } };
+  return !process?.versions?.node || typeof document !== 'undefined';
+}
 
 /** Finds the platform's WebSocket. Node has one from version 22. */
 export async function defaultOpener(): Promise<SocketOpener> {

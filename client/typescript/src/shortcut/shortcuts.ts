@@ -1,5 +1,5 @@
 import type { Connection } from '../connection/connection.js';
-import { type SocketOpener, urlOf } from '../connection/socket.js';
+import { isInBrowser, type SocketOpener, urlOf } from '../connection/socket.js';
 import type { Tokens } from '../connection/tokens.js';
 import { contains } from '../kernel/keys.js';
 import type { Intake } from '../view/intake.js';
@@ -31,11 +31,10 @@ export type ShortcutPolicy = 'toAnyGateway' | 'toGivenGateways' | 'never';
 
 /** A browser can seldom reach the addresses that a cluster advertises, and it logs every WebSocket that fails. */
 export function defaultShortcutPolicy(): ShortcutPolicy {
-  const { process } = globalThis as { process?: { versions?: { node?: string } } };
   // So `toAnyGateway` is off by default in a browser. It makes a turn on a hot object three or four hops long in place of six;
   // the time that this gains was not measured (journal/decisions/typescript/typescript-shortcuts.md). Turn it on if
   // pages can reach every server.
-  return process?.versions?.node && typeof document === 'undefined' ? 'toAnyGateway' : 'toGivenGateways';
+  return isInBrowser() ? 'toGivenGateways' : 'toAnyGateway';
 }
 
 /** The rest of the client, as its shortcuts see it. */

@@ -39,6 +39,12 @@ export function PortMap({
   const pointedAt = pointer && geometry.placeAt(pointer);
   useEffect(() => pointedAt && onLook(pointedAt.area), [pointedAt?.area]);
 
+  useEffect(() => {
+    const cancel = ({ key }: KeyboardEvent) => key === 'Escape' && setHeld(undefined);
+    addEventListener('keydown', cancel);
+    return () => removeEventListener('keydown', cancel);
+  }, []);
+
   const pickUp = (event: PointerEvent<SVGSVGElement>) => {
     const standing = standingAt(geometry.placeAt(pointOf(event)));
     if (event.button !== 0 || !standing || standing.isPending) return;

@@ -1,3 +1,4 @@
+import { ForAWhile } from '../ForAWhile';
 import { nameOf } from '../port/model';
 import type { Move } from './useMoves';
 
@@ -8,6 +9,26 @@ const STATUS_NAMES = {
   refused: 'Refused',
   unknown: 'Unknown',
 };
+
+/** Shows the moves that have just failed over the map, as the log may be out of view. Screen readers have them from the log. */
+export function Failures({ moves }: { moves: readonly Move[] }) {
+  return (
+    <div className="failures" aria-hidden>
+      {moves
+        .filter(({ status }) => status !== 'pending' && status !== 'confirmed')
+        .map(({ serial, box, status, detail }) => (
+          <ForAWhile key={serial}>
+            <p>
+              <b>
+                {box.number}: {STATUS_NAMES[status]}.
+              </b>{' '}
+              {detail}
+            </p>
+          </ForAWhile>
+        ))}
+    </div>
+  );
+}
 
 export function MoveLog({ moves }: { moves: readonly Move[] }) {
   return (

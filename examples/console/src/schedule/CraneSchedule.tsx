@@ -1,6 +1,7 @@
 import type { Hawser } from '@hawser/client';
 import { useLiveQuery } from '@hawser/client/react';
 import { useState } from 'react';
+import { ForAWhile } from '../ForAWhile';
 import { settle } from '../moves/move';
 import { type Area, LINE_COLOURS } from '../port/model';
 
@@ -40,14 +41,17 @@ export function CraneSchedule({ hawser, berth, crane }: { hawser: Hawser; berth:
         ))}
       </ol>
       <div aria-live="polite">
-        {Object.entries(notices).map(
-          ([number, text]) =>
-            text && (
+        {Object.entries(notices)
+          .reverse()
+          .map(([number, text]) => {
+            const notice = text && (
               <p key={number} className="hint notice">
                 {number} {text}
               </p>
-            ),
-        )}
+            );
+            const isUnderWay = text?.endsWith('…');
+            return !text || isUnderWay ? notice : <ForAWhile key={number}>{notice}</ForAWhile>;
+          })}
       </div>
     </div>
   );

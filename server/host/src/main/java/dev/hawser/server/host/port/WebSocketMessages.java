@@ -7,10 +7,13 @@ import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -66,9 +69,10 @@ final class WebSocketMessages extends ChannelDuplexHandler {
     private void upgrade(ChannelHandlerContext context, FullHttpRequest request) {
         var handshaker = new WebSocketServerHandshakerFactory(PATH, null, false, NettyLink.MAX_MESSAGE_BYTES)
                 .newHandshaker(request);
-        if (!new QueryStringDecoder(request.uri()).rawPath().equals(PATH)
-                || handshaker == null
-                || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
+        boolean isAtPath = new QueryStringDecoder(request.uri()).rawPath().equals(PATH);
+        if (isAtPath && request.method().equals(HttpMethod.HEAD)) {
+            answerKnock(context);
+        } else if (!isAtPath || handshaker == null || !request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_KEY)) {
             HttpEntrance.refuse(
                     context,
                     HttpResponseStatus.NOT_FOUND,
@@ -78,6 +82,17 @@ final class WebSocketMessages extends ChannelDuplexHandler {
             handshaker.handshake(context.channel(), request);
             onUpgraded.run();
         }
+    }
+
+    /** Tells a page that a WebSocket would open. A browser holds those back once many have failed, so the page asks this way first. */
+    private static void answerKnock(ChannelHandlerContext context) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NO_CONTENT);
+        response.headers()
+                .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+                .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+                .set(HttpHeaderNames.CONNECTION, "close");
+        context.writeAndFlush(response);
+        context.close();
     }
 
     @Override
