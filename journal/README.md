@@ -43,7 +43,8 @@ The Java client, and the rules that TypeScript shares.
 | [admission](decisions/client/admission.md) | Can one limit and one rule replace five classes for overload? | partly replaced |
 | [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | partly replaced |
 | [useless-turns](decisions/client/useless-turns.md) | Why were four clients slower than one? | current |
-| [order-of-writes](decisions/client/order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, without one round trip for each? | current |
+| [order-of-writes](decisions/client/order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, with no condition on time, and without one round trip for each? | current |
+| [what-a-queued-turn-costs](decisions/client/what-a-queued-turn-costs.md) | Why does a queue of turns outlast its cause, what does a turn cost calm and queued, and what comes next? | current |
 | [deleting-in-the-client](decisions/client/deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? | current |
 | [cheap-deliveries](decisions/client/cheap-deliveries.md) | What does a delivery cost the Java client, and what else does a client pay for? | current |
 | [client-views](decisions/client/client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? | current |
@@ -109,6 +110,8 @@ The directory, groups, shares and what servers know of each other.
 | [silence](decisions/cluster/silence.md) | Can one table and one timeline replace seven judges of silence? | current |
 | [order-without-clocks](decisions/cluster/order-without-clocks.md) | How are commits in different groups ordered if no clock is trusted? | current |
 | [leaders-rounds](decisions/cluster/leaders-rounds.md) | Who runs the time rounds, so that more ports need only more machines, and what limits a hundred? | current |
+| [every-time-has-a-round](decisions/cluster/every-time-has-a-round.md) | How do deletions, leases and watches keep the order of real time, and should spares keep time? | current |
+| [counted-pages](decisions/cluster/counted-pages.md) | How does the count of memory follow the real pages? | current |
 | [rolling-upgrades](decisions/cluster/rolling-upgrades.md) | How does a cluster change its version while it serves? | current |
 | [leaving-old-versions](decisions/cluster/leaving-old-versions.md) | How does a server tell a cluster that has not switched from one that was stopped on old folders? | current |
 | [directory](decisions/cluster/directory.md) | Who knows where groups and shares are, and how do replicas move? | partly replaced |
@@ -176,6 +179,7 @@ Deciding, commits across groups, turns and the history.
 | [racing-turns](decisions/store/racing-turns.md) | Why does a slower machine cost the hot header seconds, and what can a leader do about a late holder? | replaced |
 | [polling](decisions/store/polling.md) | Where does a handoff's time go on one machine, and when may a thread spin? | replaced |
 | [waves](decisions/store/waves.md) | Where do a busy commit's milliseconds go, and why do cheaper replicas not shorten them? | replaced |
+| [confined-shares](decisions/store/confined-shares.md) | How is one share kept from filling the heaps, by default? | current |
 
 ### gateway
 
@@ -210,6 +214,9 @@ The network, HTTP, security, placement, recovery and the JVM.
 | [http](decisions/host/http.md) | How is HTTP served without a third client? | current |
 | [http-for-live-copies](decisions/host/http-for-live-copies.md) | How does HTTP get live copies, queues, leases and large plans, in bounded memory? | current |
 | [http-resends](decisions/host/http-resends.md) | How does HTTP give true answers to resends, listings and moves? | current |
+| [pythons-verdicts](decisions/host/pythons-verdicts.md) | What does Python take for the cluster's word? | current |
+| [turns-over-http](decisions/host/turns-over-http.md) | How does a writer over HTTP get its turn on a hot key? | current |
+| [all-is-well](decisions/host/all-is-well.md) | When may `status` and the probes say that a restart is safe? | current |
 | [browsers-and-tls](decisions/host/browsers-and-tls.md) | Why could Chromium not connect to a secured cluster? | current |
 | [revoking](decisions/host/revoking.md) | How are tokens and keys withdrawn? | current |
 | [revoking-without-the-directory](decisions/host/revoking-without-the-directory.md) | How does a revocation work with the directory down, with opaque subjects, and after a restore? | current |
@@ -242,6 +249,8 @@ Backups, restores and imports.
 | [last-backup](decisions/cli/last-backup.md) | How does a backup before a move leave nothing behind? | current |
 | [closed-shares](decisions/cli/closed-shares.md) | How does no application see half of an import or a restore, and why does a second run revive nothing? | current |
 | [import-plans](decisions/cli/import-plans.md) | How are the dumps of databases told from spreadsheets, and how does a user correct a wrong reading? | current |
+| [imports-beside-writers](decisions/cli/imports-beside-writers.md) | How does an import run beside writers, and read a file in only one way? | current |
+| [closed-shares-in-backups](decisions/cli/closed-shares-in-backups.md) | How does a backup know which shares are closed, without trusting their notes? | current |
 | [backup](decisions/cli/backup.md) | How is one cut taken across all groups under load? | partly replaced |
 | [backups-and-imports](decisions/cli/backups-and-imports.md) | How are continuous backups, the past and imports built on the history? | partly replaced |
 | [bulk-copies](decisions/cli/bulk-copies.md) | Which objects must an import or a restore write together, and which leave out? | partly replaced |
@@ -253,7 +262,7 @@ Containers and Helm.
 | Page | The question | Status |
 |---|---|---|
 | [containers](decisions/deploy/containers.md) | Who creates a cluster of containers, and why did a restarted one take 30 s? | current |
-| [helm-upgrades](decisions/deploy/helm-upgrades.md) | How does `helm upgrade` repair a cluster that is down, and spare one that serves? | current |
+| [helm-upgrades](decisions/deploy/helm-upgrades.md) | How do restarts and drains count against one budget, so that none stops a server that the cluster needs? | current |
 
 ### verify
 

@@ -1,19 +1,23 @@
 # Bugs
 
 One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its fix with what that cost, and its test. The ids are those of the reviews that reported them.
-A bug that is open has a test that is expected to fail and names its page, and a line among the [known issues](../../docs/known-issues.md). `index.py` writes that list, the five worst in the README, and this one.
+A bug that is open has a test that is expected to fail and names its page, and a line among the [known issues](../../README.md#known-issues). `index.py` writes that list, and this one.
 
 | Bug | Reports | Harm | State |
 |---|---|---|---|
+| [A backlog whose last call fails can end out of order](a-backlog-whose-last-call-fails-ends-out-of-order.md) | a review | lost data | open |
+| [A continuous backup that is catching up erases its folder's quotas and colocations](a-backup-that-catches-up-forgets-quotas-and-colocations.md) | issue 78 | lost data | fixed |
 | [A blind TypeScript write undid a change of a field's type that it had not seen yet](a-blind-typescript-write-races-a-change-of-type.md) | 51 | lost data | fixed |
 | [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
 | [A checkpoint cuts the log although the history's sync has failed](a-checkpoint-passes-a-failed-sync-of-the-history.md) | the simulation | lost data | fixed |
 | [A fetched checkpoint replaces the last log that has some commits](a-checkpoint-replaces-an-unrecorded-log.md) | K1 | lost data | fixed |
 | [A clone turns typed values into records](a-clone-changes-types.md) | none | lost data | fixed |
 | [One commit makes every later backup impossible to restore](a-commit-that-spoils-backups.md) | X4 S3 | lost data | fixed |
+| [A computed update wrote a renamed field under its Java name](a-computed-update-writes-a-renamed-field-under-its-java-name.md) | none | lost data | fixed |
 | [A constructor that rebuilds a nested record strips its unknown fields](a-constructor-changes-a-nested-identity.md) | none | lost data | fixed |
 | [A consumer skips new commits after all volumes were rolled back](a-consumer-skips-commits-after-a-rollback.md) | a review | lost data | fixed |
 | [A continuous backup acknowledges commits that it has not synced](a-continuous-backup-acknowledges-before-it-syncs.md) | none | lost data | fixed |
+| [A delete did not end a lease that its own transaction had acquired](a-delete-keeps-a-lease-that-its-transaction-acquired.md) | none | lost data | fixed |
 | [A deposed leader takes a share for lost, and ends its move](a-deposed-leader-takes-a-share-for-lost.md) | none | lost data | fixed |
 | [A doubt on a map's only entry turned off TypeScript's check of types](a-doubt-turns-off-typescripts-check-of-types.md) | a tester | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
@@ -36,6 +40,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A job is taken unseen, in TypeScript](a-job-is-taken-unseen-in-typescript.md) | none | lost data | fixed |
 | [A copy by JSON into an empty collection turns an instant into text](a-json-copy-into-an-empty-collection-changes-types.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
+| [The last of overlapping writes was dropped if it put back the old value](a-last-write-of-the-old-value-is-dropped.md) | a tester | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
 | [A delete that has given up strikes a share that HTTP has since created](a-late-delete-strikes-a-share-that-http-created.md) | none | lost data | fixed |
 | [A log that has lost its end passes as whole](a-log-that-has-lost-its-end.md) | R7 | lost data | fixed |
@@ -64,25 +69,33 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery can leave out history that another sealed log has](a-recovery-replays-only-the-best-log.md) | a review | lost data | fixed |
 | [After a merge, `remove` does not wait for the retired group's history](a-remove-after-a-merge-does-not-wait-for-history.md) | none | lost data | fixed |
 | [After a recovery, `remove` does not wait for a sole former holder](a-remove-after-a-recovery-does-not-wait-for-a-sole-holder.md) | a tester | lost data | fixed |
+| [A reordered key deleted the wrong entry if it raced a map's first write](a-reordered-key-deletes-a-maps-first-entry.md) | none | lost data | fixed |
 | [A repeated `delete(name)` destroys a later share of that name](a-repeated-delete-destroys-a-later-share.md) | a review of the documents' caveats | lost data | fixed |
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
+| [A call that skipped its write in a rerun left earlier writes unordered](a-rerun-that-skips-its-write-unorders-earlier-ones.md) | a tester | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
-| [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | a limit |
+| [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
 | [On full disks, a second open gets a new consumer before its start is settled](a-second-open-gets-a-consumer-before-its-start-is-settled.md) | a review | lost data | fixed |
+| [A field that an update set and also returned was overtaken](a-set-that-its-update-also-returns-or-uses-is-overtaken.md) | a tester | lost data | fixed |
 | [After a force, a share is deleted in the group that it has left, while the new one gives it to a creator](a-share-is-deleted-in-the-group-that-it-has-left.md) | none | lost data | fixed |
 | [`restore --shares` drops pairs of a map whose keys are dead references](a-share-restore-merges-dead-references.md) | none | lost data | fixed |
+| [A slow call committed over a later write](a-slow-call-commits-over-a-later-one.md) | K3 | lost data | fixed |
 | [A sole voter answers from an old disk](a-sole-voter-answers-from-an-old-disk.md) | P10 | lost data | fixed |
 | [A stalled restore drops a unique index of the open cluster](a-stalled-restore-drops-a-live-unique-index.md) | none | lost data | fixed |
 | [Another program's move or edit turns a Kotlin field's null into its default](a-stored-null-turns-into-a-default.md) | none | lost data | fixed |
+| [A table of text without a header loses its first row](a-table-without-a-header-loses-its-first-row.md) | none | lost data | fixed |
 | [After a force, a target confirms commits on a share that has yet to arrive, and then halts](a-target-serves-a-share-before-it-arrives.md) | none | lost data | fixed |
 | [A timeout on an asynchronous stage fired though the transaction had committed](a-timeout-on-an-async-stage-drops-a-commit.md) | a tester | lost data | fixed |
 | [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
+| [In TypeScript, a last put of the old value was overtaken](a-typescript-write-of-the-old-value-is-overtaken.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
 | [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
 | [A blind write to an unopened share lost the digits that a float lacks](a-write-to-an-unopened-share-loses-digits.md) | a tester | lost data | fixed |
 | [A wrong date makes `--keep` delete every past moment](a-wrong-clock-prunes-a-continuous-backup.md) | none | lost data | fixed |
+| [An added field whose default was UNKNOWN lost a newer program's constant](an-added-field-drops-an-unknown-constant.md) | none | lost data | fixed |
+| [An added field whose default depended on the process was read as another value](an-added-field-whose-default-depends-on-the-process-is-read-as-another-value.md) | none | lost data | fixed |
 | [An added group confirms commits, and then starts again from empty disks](an-added-group-starts-again-from-empty-disks.md) | none | lost data | fixed |
 | [An async body commits its first half where `Promise` has been replaced](an-async-body-commits-its-first-half.md) | T3 | lost data | fixed |
 | [An old Java program's edit drops or replaces the wrong unknown part](an-edit-loses-an-unknown-constant.md) | none | lost data | fixed |
@@ -93,6 +106,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A write over HTTP drops a stored null that its program does not know](an-http-put-drops-a-stored-null.md) | none | lost data | fixed |
 | [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
+| [An import beside a live writer puts one container in two slots, and loses another](an-import-beside-a-move-puts-a-container-in-two-slots.md) | none | lost data | fixed |
+| [An import drops a cell of white space](an-import-drops-a-cell-of-white-space.md) | none | lost data | fixed |
 | [An import drops rows of a table as titles](an-import-drops-rows-as-titles.md) | the eighth check | lost data | fixed |
 | [An import misses a lease that is taken while it runs](an-import-misses-a-lease-that-is-taken-meanwhile.md) | none | lost data | fixed |
 | [An imported value that equals a leased one is deleted with the lease](an-import-of-the-same-value-is-deleted-with-the-lease.md) | none | lost data | fixed |
@@ -100,9 +115,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Without times of birth, an old copy of a data folder passes](an-old-copy-passes-without-times-of-birth.md) | a review of the documents' caveats | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
+| [A call that had ended as unknown committed over a later write](an-unknown-call-commits-over-a-later-one.md) | a review | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
+| [In an unopened share, a delete dropped unknown fields that its own transaction had moved there](an-unopened-share-forgets-a-record-that-an-update-moved.md) | none | lost data | fixed |
 | [A record that is removed unread loses a field that it has just gained](an-unread-original-gains-a-field.md) | none | lost data | fixed |
+| [An update changed an added field that it did not name](an-update-changes-an-added-field-that-it-does-not-name.md) | none | lost data | fixed |
 | [A computed update that changed nothing dropped a decimal's scale](an-update-that-changes-nothing-drops-a-scale.md) | a tester | lost data | fixed |
+| [An update that read its entry only in its rerun was overtaken](an-update-that-reads-in-its-rerun-is-overtaken.md) | a tester | lost data | fixed |
 | [An upgraded continuous backup gives up the history that was kept for it](an-upgraded-backup-gives-up-its-unread-history.md) | an-upgraded-backup-gives-up-its-unread-history | lost data | fixed |
 | [`hawser changes` skips what it wrote into a pipe whose reader died](changes-skips-what-a-pipe-took.md) | K14 | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
@@ -111,6 +130,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An error at the end of a frame leaves a hole in the copy](error-in-a-frame-leaves-a-hole.md) | C2 | lost data | fixed |
 | [A `YearMonth` after the year 9999 is stored, and can never be read](far-month-cannot-be-read.md) | C18 | lost data | fixed |
 | [What TypeScript reads through a reference escapes the check of copies](follow-escapes-the-check-of-copies.md) | none | lost data | fixed |
+| [Forked Python workers are told each other's outcomes](forked-python-workers-get-each-others-outcomes.md) | issue 77 | lost data | fixed |
 | [Old or empty disks of former voters revive a group as it once was](former-voters-revive-a-group.md) | R3 P2 K24 | lost data | fixed |
 | [Four gaps in TypeScript's checks of values](four-gaps-in-typescripts-checks.md) | none | lost data | fixed |
 | [Full disks drop a new consumer's commits](full-disks-drop-a-new-consumers-commits.md) | full-disks-drop-a-new-consumers-commits | lost data | fixed |
@@ -124,6 +144,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A deposed leader says no to an adopter without its log](no-to-an-adopter-without-the-log.md) | S1 | lost data | fixed |
 | [Old copies that are put back under a stopped group start it without a warning](old-copies-start-a-stopped-group.md) | K25 | lost data | fixed |
 | [A group on old disks vouches for a share that a deletion then strikes](old-disks-vouch-for-a-share-that-is-being-deleted.md) | none | lost data | fixed |
+| [One entry in a share's `$imports` makes every later backup impossible to restore](one-entry-in-imports-makes-every-backup-unrestorable.md) | issue 78 | lost data | fixed |
 | [With one replica, a group that has just moved goes back to its old server's log](one-of-two-voters-loses-its-disk.md) | none | lost data | fixed |
 | [A moved record lost its unknown fields if `overwrite` filled its old key](overwrite-in-a-move-loses-unknown-fields.md) | a tester | lost data | fixed |
 | [A burst of patches to a large object costs every consumer commits](patches-of-a-large-object-cost-the-feed-commits.md) | a trial on real processes | lost data | fixed |
@@ -137,11 +158,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Removing a sole replica's server can lose history](removing-a-sole-replica-loses-history.md) | the simulation | lost data | fixed |
 | [A planned `remove` loses a group's newest history if the other stores are full](removing-servers-loses-unread-history.md) | none | lost data | fixed |
 | [A repeated delete deletes a new share of the same name](repeated-delete-hits-a-new-share.md) | K27 | lost data | fixed |
+| [Shares with one hash code broke the order of writes](shares-with-one-hash-code-break-the-order-of-writes.md) | a tester | lost data | fixed |
 | [After a rightful force, `status` advises giving up what the group has confirmed since](status-advises-giving-up-a-rightful-force.md) | none | lost data | fixed |
 | [The end of a lease deletes another writer's value](the-end-of-a-lease-deletes-anothers-value.md) | K16 | lost data | fixed |
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
 | [A table of codes loses its first row, and MySQL's CSV keeps doubled backslashes](two-tables-that-were-still-misread.md) | none | lost data | fixed |
+| [A field that saved each keystroke lost letters on a slow link](typed-letters-are-lost-on-a-slow-link.md) | a tester | lost data | fixed |
 | [TypeScript drops the entry of a nested map whose key is a negative zero](typescript-drops-a-map-entry-under-negative-zero.md) | none | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
 | [Witnesses miss rollbacks that they could know of](witnesses-miss-what-they-could-know.md) | K8 | lost data | fixed |
@@ -155,12 +178,15 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
 | [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
+| [A consumer gets the parts of an import](a-consumer-gets-the-parts-of-an-import.md) | none | wrong answer | partly fixed |
+| [A continuous backup that ran during a whole restore offers its half-filled moments](a-continuous-backup-restores-half-of-a-restore.md) | none | wrong answer | fixed |
 | [A file with one corrected row puts a moved container back](a-corrected-file-revives-entries.md) | none | wrong answer | fixed |
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
 | [A table gives one map the types of another](a-csv-gives-one-map-the-types-of-another.md) | none | wrong answer | fixed |
 | [A table's key columns ignore the types of the map](a-csv-key-column-ignores-the-maps-types.md) | none | wrong answer | fixed |
 | [A console that is cut off shows unavailable areas as empty](a-cut-off-console-shows-empty-areas.md) | none | wrong answer | fixed |
 | [An import stores a database's null marks and escapes as text](a-database-dump-imports-as-wrong-text.md) | none | wrong answer | fixed |
+| [An add after a delete could leave a counter beyond its bounds](a-deleted-counter-passes-its-bounds.md) | none | wrong answer | fixed |
 | [A dropped unique index goes on aborting commits while another waits to be built](a-dropped-unique-index-still-aborts-commits.md) | none | wrong answer | fixed |
 | [A failed bound is reported as a failed guard](a-failed-bound-passes-for-a-failed-guard.md) | P7 | wrong answer | fixed |
 | [A gateway's fast clock makes a restore lack commits](a-fast-gateway-clock-makes-a-restore-lack-commits.md) | none | wrong answer | fixed |
@@ -172,7 +198,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A fetch sees half of a commit after a change of leader](a-former-leader-tears-a-fetch.md) | none | wrong answer | fixed |
 | [A watcher missed the last commits of a deleted share, and got no catch-up](a-frozen-watcher-missed-commits.md) | none | wrong answer | fixed |
+| [A grown file, or an old export, brings back deleted entries](a-grown-file-revives-orders-that-were-all-done.md) | none | wrong answer | fixed |
+| [A guard and a local index missed a converted value](a-guard-and-an-index-miss-a-converted-value.md) | none | wrong answer | fixed |
 | [A guard fails on the very value that was read](a-guard-fails-on-the-value-that-was-read.md) | none | wrong answer | fixed |
+| [A guard for null passed on an added field that held its default](a-guard-for-null-passes-on-an-added-default.md) | none | wrong answer | fixed |
 | [A false guard passes if a constructor works its field out from others](a-guard-on-a-derived-field.md) | none | wrong answer | fixed |
 | [A true guard fails if another program has just stored the same value in another form](a-guard-trips-over-a-new-scale.md) | none | wrong answer | fixed |
 | [A header whose names end in digits is stored as an entry](a-header-with-a-digit-is-again-taken-for-a-row.md) | none | wrong answer | fixed |
@@ -181,18 +210,27 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A Java live query goes on showing a share as unavailable after it is closed or deleted](a-java-live-query-waits-for-a-share-that-is-gone.md) | none | wrong answer | fixed |
 | [A map object that had been used once never checked its type of key again](a-kept-map-skips-the-check-of-its-key-type.md) | a tester | wrong answer | fixed |
 | [A key with a line break forges lines in `hawser watch` and `hawser get`](a-key-forges-lines-in-watch-and-get.md) | none | wrong answer | fixed |
+| [A key's constructor made Java list an entry under another's key](a-keys-constructor-makes-java-list-entries-that-it-cannot-reach.md) | none | wrong answer | fixed |
 | [Without `kotlin-reflect`, a Kotlin record lost its annotations and defaults](a-kotlin-record-without-reflect-ignores-its-annotations.md) | a tester | wrong answer | fixed |
+| [A Python copy that lags looks fresh, and `transact` returns without its own commit](a-lagging-python-copy-looks-fresh.md) | issue 77 | wrong answer | fixed |
 | [One late commit makes a restore accept a moment that the backup has not reached](a-late-commit-makes-a-restore-accept-an-unreached-moment.md) | none | wrong answer | fixed |
+| [A late copy of an HTTP request removes a new consumer, or makes it skip commits](a-late-http-request-strikes-a-new-consumer.md) | issue 77 | wrong answer | fixed |
+| [A lease could end, in the order of commits, before its holder's last confirmed commit](a-lease-ends-before-its-holders-last-commit.md) | none | wrong answer | fixed |
 | [Leases, references and a watcher's changes skipped the check of the key's type](a-lease-or-ref-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
+| [A lease that ends during a restore never reaches the consumers](a-lease-that-ends-during-a-restore-never-reaches-consumers.md) | issue 78 | wrong answer | fixed |
 | [A live query stays wrong after the share that it lacked is opened](a-live-query-misses-an-open.md) | T9 | wrong answer | fixed |
+| [A local index missed a Kotlin data class](a-local-index-misses-a-kotlin-data-class.md) | none | wrong answer | fixed |
 | [A Java local index on a `byte[]` found nothing](a-local-index-on-bytes-finds-nothing.md) | a tester | wrong answer | fixed |
 | [A consumer is told of a loss that the stores were about to mend](a-loss-is-reported-that-the-stores-could-mend.md) | the simulation, K19 | wrong answer | fixed |
 | [After a recovery with a loss, the feed skips a deleted share's commits](a-lossy-recovery-hides-a-deleted-shares-commits.md) | a-lossy-recovery-hides-a-deleted-shares-commits | wrong answer | fixed |
 | [After a recovery that loses a move, a unique index lets duplicates in](a-lossy-recovery-splits-a-unique-index.md) | none | wrong answer | fixed |
 | [A consumer that a recovery has lost starts anew, after the gap](a-lost-consumer-starts-anew.md) | K4 | wrong answer | fixed |
+| [A lookup named the wrong slot if its key was reordered](a-match-reads-a-reordered-key.md) | none | wrong answer | fixed |
+| [A `max` with a float changes a large integer, and a guard compares it inexactly](a-max-with-a-fraction-changes-a-large-integer.md) | none | wrong answer | fixed |
 | [During a merge, a consumer is told of a loss that did not happen](a-merge-tells-a-consumer-of-a-loss.md) | none | wrong answer | fixed |
 | [A misspelt or renamed field reads as missing in TypeScript](a-misspelt-typescript-field-reads-as-missing.md) | none | wrong answer | fixed |
 | [After a clock has gone back, a time of day lacks commits](a-moment-lacks-commits-after-a-clock-went-back.md) | none | wrong answer | fixed |
+| [A container that moves during the import of a corrected table is put back](a-move-during-a-corrected-import-is-undone-by-half.md) | none | wrong answer | fixed |
 | [A share that has moved serves on when its former group is stopped](a-moved-share-outlives-its-stopped-group.md) | a review | wrong answer | fixed |
 | [A negative zero from TypeScript makes an object unreadable for Java](a-negative-zero-in-typescript.md) | none | wrong answer | fixed |
 | [A new consumer started too late, on the word of a store that had just started](a-new-consumer-trusts-a-store-that-has-just-started.md) | seed 1007 | wrong answer | fixed |
@@ -203,7 +241,9 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A second pending append hides the first](a-pending-append-hides-the-one-before.md) | 51 | wrong answer | fixed |
 | [An optimistic transaction shows twice](a-pending-transaction-shows-twice.md) | 51 | wrong answer | fixed |
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
+| [A PostgreSQL dump without nulls is imported with changed texts](a-postgresql-dump-without-nulls-loses-quotation-marks.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
+| [A Python snapshot that is sent to a worker process says that its keys are absent](a-python-snapshot-loses-keys-in-a-worker-process.md) | issue 77 | wrong answer | fixed |
 | [An HTTP query that is not UTF-8 names another key](a-query-in-latin-1-names-another-key.md) | none | wrong answer | fixed |
 | [A range was dropped under a new TypeScript watcher](a-range-is-dropped-under-a-new-watcher.md) | a tester | wrong answer | fixed |
 | [A range with the wrong record as its key looked empty, and took writes](a-range-takes-the-wrong-type-of-key.md) | a tester | wrong answer | fixed |
@@ -213,16 +253,21 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery understates the loss of volumes that were rolled back](a-recovery-understates-a-rollback.md) | a trial on real processes | wrong answer | fixed |
 | [A renamed field is returned under its stored name](a-renamed-field-is-returned-under-its-stored-name.md) | the eighth check | wrong answer | fixed |
 | [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
+| [A renamed text or nested field was read as null](a-renamed-text-field-reads-as-null.md) | none | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
+| [A reordered key passes where there is no note](a-reordered-key-passes-where-no-note-is-left.md) | none | wrong answer | open |
 | [A key whose components were reordered read another entry](a-reordered-key-reads-another-slot.md) | 61 | wrong answer | fixed |
 | [An import that is run again brings back what has been deleted](a-repeated-import-revives-entries.md) | none | wrong answer | fixed |
+| [A second, wider `restore --shares` leaves references dead or pointing at live shares](a-repeated-share-restore-leaves-references-wrong.md) | issue 78 | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
 | [A restore leaves out an application's consumer that is named like a backup's](a-restore-drops-a-consumer-for-its-name.md) | a-restore-drops-a-consumer-named-like-a-backup | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
+| [A restore serves the torn commits that a recovery had closed](a-restore-serves-the-torn-commits-that-a-recovery-closed.md) | none | wrong answer | fixed |
 | [After a restore, a consumer that was behind starts anew with no error](a-restore-starts-a-consumer-anew.md) | a-backup-in-memory-has-no-consumers | wrong answer | fixed |
 | [On a secured cluster, a restore takes every consumer from its owner](a-restore-takes-a-consumer-from-its-owner.md) | a-restore-takes-a-consumer-from-its-owner | wrong answer | fixed |
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
+| [A resumed import in steps puts a moved container back](a-resumed-import-in-steps-puts-a-moved-container-back.md) | none | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
 | [A continuous backup misses a rollback between its base and its first log](a-rollback-before-the-first-log-goes-unnoticed.md) | none | wrong answer | fixed |
 | [A second `onlyIf` on a field dropped the first](a-second-guard-on-a-field-drops-the-first.md) | a tester | wrong answer | fixed |
@@ -231,7 +276,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`restore --shares` from a recovered copy lets new jobs overtake restored ones](a-share-from-a-recovered-cluster-breaks-its-queues-order.md) | none | wrong answer | fixed |
 | [After `restore --shares` in two steps, a reference can lead into a later share](a-share-restore-in-two-steps-revives-a-reference.md) | none | wrong answer | fixed |
 | [`restore --shares` into another cluster makes a dead reference lead to an unrelated object](a-share-restore-revives-a-dead-reference.md) | none | wrong answer | fixed |
+| [The feed gave a share's deletion after its successor's first commit](a-shares-deletion-follows-its-successors-commit.md) | none | wrong answer | fixed |
+| [A slice after an own move was not serializable](a-slice-after-an-own-move-is-not-serializable.md) | none | wrong answer | fixed |
 | [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | fixed |
+| [A snapshot of a recent moment could lack a new share's commit](a-snapshot-of-the-present-lacks-a-new-share.md) | none | wrong answer | fixed |
 | [A call whose first run was cut short was overtaken by later writes](a-stale-fetch-lets-a-write-overtake.md) | a tester | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
@@ -240,14 +288,20 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A title that has the key's name is taken for the header](a-title-with-the-keys-name-is-taken-for-the-header.md) | none | wrong answer | fixed |
 | [A TypeScript decimal differs from the same decimal of Java or HTTP](a-typescript-decimal-differs-from-its-equal.md) | 51 | wrong answer | fixed |
 | [A TypeScript guard fails on a nested value in which a null is stored](a-typescript-guard-trips-over-a-stored-null.md) | none | wrong answer | fixed |
+| [A local index in TypeScript misses a large whole number](a-typescript-index-misses-a-large-whole-number.md) | none | wrong answer | fixed |
 | [A TypeScript index says "none" while it has left out an entry that it cannot read](a-typescript-index-says-none-beside-an-unreadable-entry.md) | none | wrong answer | fixed |
 | [A TypeScript live query keeps its last result when its share is closed](a-typescript-live-query-outlives-its-share.md) | none | wrong answer | fixed |
+| [A TypeScript number takes another entry's digits](a-typescript-number-takes-another-entrys-digits.md) | none | wrong answer | fixed |
+| [A spread in TypeScript turns a decimal into a float](a-typescript-spread-turns-a-decimal-into-a-float.md) | none | wrong answer | fixed |
+| [A TypeScript table sorts decimals as doubles](a-typescript-table-sorts-decimals-as-doubles.md) | none | wrong answer | fixed |
+| [A TypeScript watcher misses the commits between two deletions](a-typescript-watcher-misses-commits-between-two-deletions.md) | none | wrong answer | fixed |
 | [A unique index takes 5, the decimal 5 and 5.00 as three values](a-unique-index-takes-a-number-thrice.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
 | [A watcher's own copy has one container in two slots while a commit is in doubt](a-watcher-keeps-a-container-twice.md) | none | wrong answer | fixed |
 | [A watcher keeps the keys of a range that was dropped](a-watcher-keeps-the-keys-of-a-dropped-range.md) | none | wrong answer | fixed |
 | [A busy watcher missed the last commits of the second share that was deleted](a-watcher-misses-commits-between-two-deletions.md) | a tester | wrong answer | fixed |
 | [A busy watcher misses the commits between a catch-up and a deletion](a-watcher-misses-the-commits-after-a-catch-up.md) | none | wrong answer | fixed |
+| [A watcher was told the wrong slots if its key was reordered](a-watcher-reads-a-reordered-key.md) | none | wrong answer | fixed |
 | [A Java watcher is told that a commit added a key which it changed](a-watcher-takes-a-closing-share-for-new.md) | none | wrong answer | fixed |
 | [A secured cluster denies an application its own id from before a restore](access-denied-for-an-id-from-before-a-restore.md) | none | wrong answer | fixed |
 | [Adds that each fit a counter are aborted if their sum is beyond a long](adds-with-a-large-sum-are-aborted.md) | none | wrong answer | fixed |
@@ -256,10 +310,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An entry that comes out of doubt has no `before()`](an-entry-out-of-doubt-has-no-before.md) | K17 | wrong answer | no bug |
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An export marks a reference as deleted that was live at its moment](an-export-marks-a-live-reference-as-deleted.md) | none | wrong answer | fixed |
+| [An HTTP `acquire` of a held lease commits, but ignores its `ttlMillis`](an-http-acquire-ignores-its-new-time-to-live.md) | issue 77 | wrong answer | fixed |
+| [An HTTP lease that is taken again with the same digits is granted, and ends at once](an-http-lease-that-is-taken-again-ends-at-once.md) | issue 77 | wrong answer | fixed |
 | [An HTTP page is of two moments if its first entry is in doubt](an-http-page-is-of-two-moments-beside-a-doubt.md) | a tester | wrong answer | fixed |
 | [A commit that an HTTP library resends is told that nothing was written](an-http-resend-is-told-nothing-was-written.md) | a tester | wrong answer | fixed |
+| [A watch that had just begun missed a new share's first commit for good](an-http-watch-misses-a-new-shares-first-commit.md) | none | wrong answer | fixed |
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
+| [An import changes the last digit of a long number](an-import-changes-the-last-digit-of-a-long-number.md) | none | wrong answer | fixed |
 | [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
 | [An import merges two queues that begin alike](an-import-merges-two-queues-that-begin-alike.md) | none | wrong answer | fixed |
@@ -269,6 +327,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
 | [An import with a key's columns in another order fills other slots](an-import-swaps-the-parts-of-a-key.md) | 61 | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
+| [An index misses an added field that is zero, false or empty](an-index-misses-an-added-field-at-zero.md) | none | wrong answer | open |
 | [A local index said that a container was nowhere if it could not read it](an-index-overlooks-unreadable-objects.md) | 61 | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
 | [A client of 0.4.0 misreads a doubt over very many shares](an-old-client-misreads-a-wide-doubt.md) | none | wrong answer | fixed |
@@ -276,6 +335,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
 | [An import that another has overtaken mixes two queues](an-overtaken-import-mixes-two-queues.md) | none | wrong answer | fixed |
+| [An update of an object that was newer than the copy stored what the constructor rejects](an-update-of-a-newer-object-stores-what-the-constructor-rejects.md) | none | wrong answer | fixed |
 | [An update stored what the record's constructor rejects](an-update-stores-what-nobody-can-read.md) | 61 | wrong answer | fixed |
 | [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
@@ -299,9 +359,14 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
 | [One doubt freezes or empties the map of the console](one-doubt-freezes-the-console.md) | T2 | wrong answer | fixed |
 | [One commit with an early stamp changes every moment since that stamp](one-early-stamp-changes-every-moment-since.md) | one-early-stamp-changes-every-moment-since, a-clock-that-was-behind-gives-later-commits-with-no-refusal | wrong answer | fixed |
+| [One escaped apostrophe turns off all escapes of a dump](one-escaped-apostrophe-turns-off-a-dumps-escapes.md) | none | wrong answer | fixed |
 | [An open after one that timed out lacks a confirmed commit](open-takes-an-earlier-answer.md) | S9 | wrong answer | fixed |
 | [Other groups serve on after a rollback has been noticed](other-groups-serve-on-after-a-rollback.md) | K9 | wrong answer | fixed |
 | [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | fixed |
+| [A Python connection slips into a restored cluster, and its view goes backwards](python-goes-backwards-into-a-restored-cluster.md) | issue 77 | wrong answer | fixed |
+| [Python says "nothing was written" of a commit that was made, if a proxy sends its error page](python-takes-a-proxys-error-page-for-a-refusal.md) | issue 77 | wrong answer | fixed |
+| [Python's `poll` is not a checked read](pythons-poll-is-not-a-checked-read.md) | issue 77 | wrong answer | fixed |
+| [Python's snapshots show a part of an import](pythons-snapshot-shows-a-part-of-an-import.md) | issue 77 | wrong answer | fixed |
 | [After going back to an older backup, resolving an id of the replaced cluster throws](resolving-after-going-back-two-restores.md) | none | wrong answer | fixed |
 | [A cluster that awaits its restore says that a commit wrote nothing](resolving-before-the-restore.md) | S7 | wrong answer | fixed |
 | [After a restore, resolve throws for the ids that were pending](resolving-late-ids-after-a-restore.md) | V7 | wrong answer | fixed |
@@ -311,6 +376,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`status` names as hottest a key that nobody fights over](status-blames-a-key-that-has-one-writer.md) | none | wrong answer | fixed |
 | [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
 | [`status` says for ever that a group is electing, when it has no majority](status-says-that-a-stopped-group-is-electing.md) | none | wrong answer | fixed |
+| [Servers and clients of 0.5.0 keep three wrong answers until they are upgraded](the-code-of-0-5-0-keeps-three-wrong-answers.md) | issue 78 | wrong answer | open, without a test |
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [The example pages mix up the outcomes of their calls](the-example-pages-mix-up-outcomes.md) | a tester | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
@@ -324,14 +390,16 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
 | [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
 | [Two tables give one field of a map two types](two-tables-give-one-field-two-types.md) | none | wrong answer | fixed |
+| [TypeScript's guards and indexes miss an added field at its default](typescript-misses-an-added-field-at-its-default.md) | none | wrong answer | fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
 | [Without a locale, `revoke --subject jörg` succeeds and revokes nobody](a-command-without-a-locale-garbles-names.md) | none | security | fixed |
-| [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | a limit |
+| [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | partly fixed |
 | [A page of another site can create consumers on an unsecured gateway](a-foreign-page-creates-consumers.md) | none | security | fixed |
 | [A client that breaks the rules for ids can spoil a commit of its own identity](a-forged-attempt-under-an-honest-id.md) | K41 | security | fixed |
+| [A further `revoke --all` lets revoked tokens in again](a-further-revoke-all-lets-revoked-tokens-in-again.md) | none | security | fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
 | [Bodies and callbacks saw the inheritable thread-locals of whoever had connected first](a-lent-thread-shows-its-starters-thread-locals.md) | none | security | fixed |
 | [A reader keeps writers out by turns that prolong each other](a-reader-staggers-its-turns.md) | none | security | fixed |
@@ -340,11 +408,15 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Resolving a forged id can move cluster time forward](a-resolve-fences-a-birth-in-the-future.md) | none | security | fixed |
 | [A restarted gateway serves a subject that was revoked while it was down](a-restarted-gateway-serves-a-revoked-token.md) | none | security | fixed |
 | [A restore forgets all revocations](a-restore-forgets-revocations.md) | K15 | security | fixed |
-| [A restore serves tokens that were revoked after the backup](a-restore-serves-tokens-revoked-after-the-backup.md) | issue 61 | security | fixed |
+| [A restore serves tokens that were revoked after the backup](a-restore-serves-tokens-revoked-after-the-backup.md) | issue 61 | security | partly fixed |
+| [A revocation after a lift by a fast clock is not held while the directory is down](a-revocation-after-a-fast-clocks-lift-is-not-held.md) | issue 78 | security | fixed |
+| [During an upgrade, a revocation by email address exits with 0 while the user still commits](a-revocation-by-email-succeeds-while-old-gateways-serve-on.md) | issue 78 | security | fixed |
+| [With full disks, `revoke` says that the gateways will record it, and a restart loses it](a-revocation-on-full-disks-is-said-to-hold-and-is-lost.md) | none | security | fixed |
 | [The history shows a share's readers a deleted share of that name](a-shares-readers-see-an-earlier-share-of-its-name.md) | a review of the documents' caveats | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
 | [If the source of keys fails, a withdrawn key works for a day or more](a-withdrawn-key-works-for-a-day.md) | issue 61 | security | fixed |
+| [By default, a writer of one share could fill the heaps](a-writer-of-one-share-can-fill-the-cluster.md) | none | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
 | [A gateway without clients never reads the key set, and later accepts a withdrawn key](an-idle-gateway-misses-a-withdrawn-key.md) | none | security | fixed |
 | [After the time of day steps ahead, an open session goes on with an expired token](an-open-session-outlives-its-token-after-a-clock-step.md) | none | security | fixed |
@@ -386,6 +458,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Large ranges of a crowd fill a small heap](large-ranges-of-a-crowd-fill-a-small-heap.md) | none | crash | fixed |
 | [Ledgers are not counted or bounded, and kill every store](ledgers-are-not-counted.md) | K5 L4 X7 | crash | fixed |
 | [Lookups beside a slow group crash the gateway](lookups-beside-a-slow-group-crash-the-gateway.md) | none | crash | fixed |
+| [Many small open shares filled a gateway's heap](many-open-shares-run-a-gateway-out-of-memory.md) | none | crash | fixed |
 | [Steady writes over many shares run a gateway out of memory](many-tails-fill-a-gateway.md) | none | crash | fixed |
 | [Slow subscribers each pin an old copy, and kill the server](old-copies-pile-up.md) | L1 X11 | crash | fixed |
 | [One commit in the HTTP feed crashes each gateway that serves it](one-commit-in-the-http-feed-crashes-each-gateway.md) | none | crash | fixed |
@@ -397,10 +470,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A commit over many shares, in doubt, crashes the leaders of a healthy group](parking-a-wide-commit-kills-its-leaders.md) | none | crash | fixed |
 | [Remembered deletes overrun a heap that is called full](remembered-deletes-overrun-a-full-heap.md) | X8 K29 | crash | fixed |
 | [Logs and feed tails have no limit for the server, and one `grow` kills all stores](replicas-of-many-groups-fill-the-heap.md) | L9 H2 | crash | fixed |
+| [Objects that had shrunk took twice what was counted](shrunken-objects-run-a-gateway-out-of-memory.md) | none | crash | fixed |
 | [Gateways on slow links each pin an old copy in a share's leader](slow-gateways-pin-old-copies-in-a-leader.md) | none | crash | fixed |
 | [The small buffers of many sessions are in no account](small-buffers-of-many-sessions.md) | none | crash | fixed |
+| [Many small shares ran the stores out of memory](small-shares-run-the-stores-out-of-memory.md) | none | crash | fixed |
 | [A gateway that is short of processor time grows its tails until it dies](tails-outgrow-a-busy-gateway.md) | L5 | crash | fixed |
 | [The bench reads only the first page of shares](the-bench-reads-one-page-of-shares.md) | none | crash | fixed |
+| [The cookbook's leader died in an outage](the-cookbooks-leader-dies-in-an-outage.md) | none | crash | fixed |
 | [The directory is in no account of the heap](the-directory-is-not-counted.md) | none | crash | fixed |
 | [The log that a leader keeps for a fetching follower is not counted](the-log-for-a-fetching-follower-is-not-counted.md) | none | crash | fixed |
 | [The log that is kept for a fetching follower leaves no room for the next checkpoint](the-log-for-a-fetching-follower-leaves-no-room-for-a-checkpoint.md) | a test | crash | fixed |
@@ -445,8 +521,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
 | [A share that has left for a group which a forced directory has lost is stuck](a-share-that-left-for-a-lost-group-is-stuck.md) | none | hang | fixed |
 | [While the provider of keys is silent, one client with an unknown key locks everybody out](a-silent-key-provider-locks-out-good-tokens.md) | none | hang | fixed |
+| [A stalled reader of the log hung a server, which stayed ready](a-stalled-log-reader-hangs-a-server-that-stays-ready.md) | none | hang | fixed |
 | [A mirror whose machine vanishes blocks its successor](a-vanished-mirror-blocks-its-successor.md) | a tester | hang | fixed |
 | [Abandoned copies fill a leader's table](abandoned-copies-fill-a-leaders-table.md) | K27, seed 1051002349 | hang | fixed |
+| [One abandoned import stops feeds, lookups and exports for good](an-abandoned-import-stops-feeds-and-lookups.md) | none | hang | fixed |
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
@@ -459,8 +537,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`connect` waits for ever on its token function](connect-waits-for-ever-for-a-token.md) | T14 | hang | fixed |
 | [`drain` and `remove` fill a heap](drain-fills-a-heap.md) | H4 | hang | fixed |
 | [A server that starts while the source of its keys is down admits nobody](fetched-keys-do-not-outlast-a-restart.md) | K42 | hang | fixed |
+| [Five stalls were never traced](five-stalls-were-never-traced.md) | K22 | hang | not reproduced |
 | [A heap that is full for a moment kills the connection's thread, and every call hangs](full-heap-kills-the-clients-thread.md) | C3 | hang | fixed |
 | [A server whose disk hangs answers no admin command](hung-disk-silences-admin.md) | H5 | hang | fixed |
+| [Time keepers whose disks were full were never replaced](keepers-with-full-disks-are-never-replaced.md) | none | hang | fixed |
 | [Large commits starve small ones](large-commits-starve-small-ones.md) | K23 | hang | fixed |
 | [A request of the largest size ends every session that repeats it](largest-request-ends-every-session.md) | C14 T12 | hang | fixed |
 | [After leaping past the start of a follower's log, a new leader asks about every entry](leaps-past-the-start-of-a-log-end-in-probes.md) | a tester | hang | fixed |
@@ -469,6 +549,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Many hubs with eight pulls each never end a copy, and commits stop](many-hubs-never-end-their-copies.md) | none | hang | fixed |
 | [One dead store stops a new group for ever](new-group-never-starts.md) | K6, H7 | hang | fixed |
 | [Behind nginx, the HTTP feed delivers nothing](nginx-holds-back-the-http-feed.md) | a tester | hang | fixed |
+| [After a fault, TypeScript clients of 0.5.0 are shut out for as long as their best gateway is away](old-typescript-clients-are-locked-out-after-a-fault.md) | issue 78 | hang | fixed |
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [Optimistic edits of a long list freeze the page](optimistic-list-edits-freeze-the-page.md) | a tester | hang | fixed |
 | [Python's connection downloads its shares for ever](python-downloads-for-ever.md) | a trial | hang | fixed |
@@ -483,16 +564,21 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
+| [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
 | [A client was slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | fixed |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
+| [After a power cut, no group serves while one of the directory's stores stays dead](a-cold-start-cannot-spare-the-first-three-stores.md) | none | broken promise | open |
 | [A commit of the largest size ends every session, in TypeScript](a-commit-of-the-largest-size-in-typescript.md) | T12 | broken promise | fixed |
 | [A commit that is far too large for a small heap ends its connection instead of being refused](a-commit-too-large-to-arrive.md) | none | broken promise | fixed |
+| [A consumer that stores its position is stuck after a restore](a-consumer-that-stores-its-position-is-stuck-after-a-restore.md) | issue 78 | broken promise | fixed |
 | [Nothing holds the history back while a continuous backup copies the cluster](a-continuous-backup-has-no-consumer-while-it-copies.md) | none | broken promise | fixed |
 | [A continuous backup waits for the directory at each new log](a-continuous-backup-needs-the-directory-for-each-log.md) | none | broken promise | fixed |
 | [A continuous backup stops after a recovery has lost its consumer](a-continuous-backup-stops-without-its-consumer.md) | none | broken promise | fixed |
 | [`backup --follow` waits in silence on a cluster without history](a-continuous-backup-waits-for-a-history-that-is-off.md) | none | broken promise | fixed |
+| [A converter's record could not drop a field](a-converters-record-cannot-drop-a-field.md) | none | broken promise | fixed |
 | [Restores and imports leave out leased entries](a-copy-lacks-leased-entries.md) | none | broken promise | fixed |
+| [A copy that set the only field with a hidden scale was refused](a-copy-that-sets-the-only-hidden-field-is-refused.md) | none | broken promise | fixed |
 | [Many large HTTP commits at once are cut off without an answer](a-crowd-of-http-uploads-is-cut-off.md) | none | broken promise | fixed |
 | [A cut-off page loses its copy when one view replaces another of the same share](a-cut-off-page-loses-its-copy-on-a-change-of-view.md) | 51 | broken promise | fixed |
 | [One cut path makes two servers say that they do not serve](a-cut-path-takes-gateways-out-of-service.md) | none | broken promise | fixed |
@@ -501,6 +587,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [In TypeScript, a dead reference hides the new share of its name](a-dead-ref-hides-the-new-share-of-its-name.md) | none | broken promise | fixed |
 | [A process with a deep queue ran its bodies, and committed almost none](a-deep-queue-commits-nothing.md) | none | broken promise | fixed |
 | [A blind write that the leader denied could starve](a-denied-blind-write-starves.md) | 61 | broken promise | fixed |
+| [A drain during a rollout stops two of three servers](a-drain-during-a-rollout-stops-two-servers.md) | issue 78 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
 | [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | open, without a test |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
@@ -516,7 +603,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
 | [A distant holder's grant waits for a receipt](a-grant-waits-for-a-receipt.md) | none | broken promise | fixed |
 | [A list that gets appends could still not be read over HTTP](a-growing-list-still-cannot-be-read.md) | a tester | broken promise | fixed |
-| [A healthy cluster does not settle](a-healthy-cluster-does-not-settle.md) | none | broken promise | open, without a test |
+| [A healthy cluster did not settle](a-healthy-cluster-does-not-settle.md) | K31 | broken promise | fixed |
+| [A hidden provider loses its children's state](a-hidden-provider-loses-its-childrens-state.md) | none | broken promise | fixed |
 | [A hidden tab let its token expire](a-hidden-tab-lets-its-token-expire.md) | a tester | broken promise | fixed |
 | [A hidden tab loses its leases](a-hidden-tab-loses-its-leases.md) | none | broken promise | fixed |
 | [On a slow link, a holder's own commit ends its lease](a-holders-own-upload-ends-its-lease.md) | a tester | broken promise | fixed |
@@ -525,8 +613,11 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [An overloaded Java process ran every body, filled its heap and collapsed](a-late-loop-is-flooded-with-runs.md) | none | broken promise | fixed |
+| [A token that is renewed eight seconds late ends a Python connection for good](a-late-token-ends-pythons-connection-for-good.md) | issue 77 | broken promise | fixed |
 | [A page's later write overtook its put](a-later-typescript-write-overtakes-a-put.md) | a tester | broken promise | fixed |
 | [A healthy leader stops its replica when a move ends inside a long command](a-leader-stops-when-a-move-ends-inside-a-command.md) | the simulation | broken promise | fixed |
+| [A move in a list overtook the call that added or moved its element](a-list-move-overtakes-its-append.md) | a tester | broken promise | fixed |
+| [An HTTP listing fails with 400 when its pages meet gateways of both releases](a-listing-cannot-go-on-across-the-upgrade.md) | issue 77 | broken promise | fixed |
 | [Each live query pins an old copy of every open share](a-live-query-pins-old-copies.md) | T8 | broken promise | fixed |
 | [A live query that had met the wrong type of key did not run again](a-live-query-stops-after-a-wrong-key-type.md) | a tester | broken promise | fixed |
 | [A long label is cut in silence, in TypeScript](a-long-label-is-cut-in-typescript.md) | none | broken promise | fixed |
@@ -535,6 +626,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A long transaction on an unavailable share gives a false reason](a-long-transaction-on-a-lost-share.md) | T15 | broken promise | fixed |
 | [A lookup within each group's limit is refused](a-lookup-within-each-groups-limit-is-refused.md) | none | broken promise | open |
 | [A recovery with a loss ends the continuous backup](a-lossy-recovery-ends-the-continuous-backup.md) | none | broken promise | fixed |
+| [A lost group stops the history, the past and the feeds of all other groups' shares](a-lost-group-stops-the-history-of-other-shares.md) | K27 | broken promise | open |
 | [A process whose open shares are all lost cannot use healthy ones that are not open](a-lost-group-stops-work-on-unopened-shares.md) | none | broken promise | fixed |
 | [Measuring a slow link's round trip shrank its window](a-measurement-shrinks-a-slow-links-window.md) | none | broken promise | fixed |
 | [A merge stops a continuous backup for five seconds](a-merge-stops-the-continuous-backup-for-five-seconds.md) | none | broken promise | fixed |
@@ -548,10 +640,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A newcomer is passed during its second try](a-newcomer-is-passed-in-its-second-try.md) | none | broken promise | not reproduced |
 | [A note of the library stops a feed's consumer for good](a-note-stops-a-feeds-consumer.md) | none | broken promise | fixed |
+| [A path that lost only its large packets failed every commit of a gateway](a-path-that-loses-large-packets-fails-every-commit.md) | none | broken promise | fixed |
 | [A pause of the process lets a Java write overtake an earlier, quick body](a-pause-lets-a-write-overtake-a-quick-body.md) | a tester | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
+| [A gateway's restart behind a proxy with an error page ends a Python connection for good](a-proxys-error-page-ends-pythons-copy-for-good.md) | issue 77 | broken promise | fixed |
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A leader put off a healthy gateway's feed until it had left the tail](a-put-off-feed-falls-off-the-tail.md) | the simulation | broken promise | fixed |
+| [A Python writer starves beside two other writers of one entry](a-python-writer-starves-on-a-hot-key.md) | issue 77 | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
 | [A quota's refusal over HTTP has no outcome](a-quotas-refusal-over-http-has-no-outcome.md) | a trial | broken promise | fixed |
 | [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
@@ -563,6 +658,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery that loses commits names only some of the torn ones](a-recovery-names-only-some-torn-commits.md) | two trials on real processes | broken promise | partly fixed |
 | [A feed request that is refused still creates its consumer](a-refused-feed-request-creates-its-consumer.md) | none | broken promise | fixed |
 | [A refused import or restore has already created the missing shares](a-refused-import-creates-shares.md) | none | broken promise | fixed |
+| [After the chart's check has refused a rollback, Helm refuses every upgrade](a-refused-rollback-blocks-every-later-upgrade.md) | issue 78 | broken promise | fixed |
 | [A read of an unopened share gave up at the connection's deadline](a-remote-read-ignores-a-longer-deadline.md) | a tester | broken promise | fixed |
 | [The renewal of a token waits behind a large upload](a-renewal-waits-behind-an-upload.md) | a tester | broken promise | open |
 | [An abort named no share and no key if its first answer was lost](a-repeated-no-names-no-key.md) | a tester | broken promise | partly fixed |
@@ -573,31 +669,45 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A restore fails or overfills a group, because of colocations](a-restore-misplaces-colocations.md) | none | broken promise | fixed |
 | [A restore sends more at once than servers with little memory take](a-restore-overruns-small-servers.md) | none | broken promise | fixed |
 | [A restore puts the shares of every unique index into group 1](a-restore-puts-every-unique-index-into-group-1.md) | none | broken promise | fixed |
+| [While a once-restored cluster is upgraded, no consumer and no continuous backup can be begun](a-restored-cluster-makes-no-consumer-during-its-upgrade.md) | issue 78 | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
+| [A rollback to an older release's chart can stop a ready server while another is down](a-rollback-to-the-last-release-skips-the-charts-check.md) | issue 78 | broken promise | open, without a test |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
+| [A seed of the simulation depended on the seeds before it](a-seed-depends-on-the-seeds-before-it.md) | K30, K32 | broken promise | fixed |
+| [A server that booted before its name resolved stayed down](a-server-that-boots-before-its-name-resolves-stays-down.md) | none | broken promise | fixed |
+| [A server that woke from a pause made a store's replacement exit](a-server-that-wakes-evicts-a-stores-replacement.md) | none | broken promise | fixed |
 | [A share whose name begins like a made-up one hides surviving commits from consumers](a-share-is-taken-for-a-nameless-one.md) | none | broken promise | fixed |
 | [After a recovery, `restore --shares` rewrites dead references](a-share-restore-after-a-recovery-rewrites-dead-references.md) | none | broken promise | fixed |
 | [`restore --shares` into a healthy group fails while any other group is down](a-share-restore-needs-every-group.md) | none | broken promise | fixed |
+| [A short pause of a gateway moves its idle processes](a-short-pause-moves-idle-processes.md) | T8 | broken promise | open |
+| [A short, slow line lets its calls run out of time](a-short-slow-line-lets-its-calls-run-out-of-time.md) | none | broken promise | fixed |
+| [After a slow spell of four seconds, a hot share stays collapsed and ordinary calls fail](a-short-stall-leaves-hot-entries-collapsed.md) | none | broken promise | fixed |
 | [A stall of a second let a page's delete overtake its put](a-short-stall-lets-a-delete-overtake-its-put.md) | a tester | broken promise | fixed |
 | [A server that stalls for two seconds stops a restore or an import](a-short-stall-stops-a-restore.md) | none | broken promise | fixed |
 | [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
+| [A slow name lookup outlasts Python's deadline](a-slow-name-lookup-outlasts-pythons-deadline.md) | issue 77 | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
 | [A small HTTP page read the history again and again](a-small-http-page-rereads-the-history.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
 | [A sole server stays unready after its clock has leapt](a-sole-server-stays-unready.md) | K28, seed 51004812 | broken promise | fixed |
+| [A span held keys though the lambda had thrown nothing](a-span-holds-keys-though-the-lambda-threw-nothing.md) | a tester | broken promise | fixed |
+| [With a spare store, one dead store stopped every group after a power cut](a-spare-store-stops-a-cold-start.md) | none | broken promise | fixed |
 | [An uneven split draws clients to the side that cannot commit](a-split-draws-clients-to-the-side-that-cannot-commit.md) | none | broken promise | fixed |
 | [An uneven split ends the lease of a holder behind mapped ports](a-split-ends-a-lease-behind-mapped-ports.md) | none | broken promise | fixed |
 | [A split of the servers ends the lease of a holder that reaches every gateway](a-split-of-the-servers-ends-a-live-holders-lease.md) | none | broken promise | fixed |
 | [A starved client sweeps its calls, and reads no frames](a-starved-client-sweeps-and-reads-nothing.md) | none | broken promise | fixed |
 | [A starved cluster aborts calls as conflicts, and does not refuse them](a-starved-cluster-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
+| [Under light load a starved store kept its lead](a-starved-store-keeps-its-lead-under-light-load.md) | T2 | broken promise | fixed |
 | [A store's gateway kept whole copies that only shortcuts still held](a-store-keeps-copies-for-shortcuts.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
 | [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
 | [A transaction on many busy keys of an unopened share starved](a-transaction-loses-once-for-each-unopened-key.md) | a tester | broken promise | partly fixed |
+| [A burst of TypeScript puts to an unopened share committed nothing](a-typescript-burst-to-an-unopened-share-commits-nothing.md) | a tester | broken promise | fixed |
+| [A TypeScript watcher has no first call](a-typescript-watcher-has-no-first-call.md) | none | broken promise | fixed |
 | [A vote goes to the gateway that the process has left](a-vote-goes-to-the-gateway-that-was-left.md) | none | broken promise | fixed |
 | [A run that had waited for a thread or for the loop counted as a slow body](a-wait-for-a-thread-counts-as-a-slow-body.md) | none | broken promise | fixed |
 | [A deletion that waits stops every `find` on a healthy group's index](a-waiting-delete-stops-every-find.md) | none | broken promise | fixed |
@@ -608,15 +718,19 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A commit under another process's id is refused while any group is down](adoption-needs-every-group.md) | K32 | broken promise | open |
 | [An interrupted import cannot finish a queue that has been appended to](an-append-keeps-an-import-from-finishing.md) | none | broken promise | fixed |
 | [A TypeScript call that waits for a lost group holds up calls on healthy shares](an-append-to-a-lost-group-blocks-writes-to-healthy-shares.md) | a tester | broken promise | fixed |
+| [`archive` seals a share that it can never archive](an-archive-seals-a-share-that-it-can-never-archive.md) | none | broken promise | fixed |
 | [An asynchronous call ended many seconds late, behind other calls' bodies](an-async-call-outlasts-its-deadline.md) | a tester | broken promise | fixed |
 | [An earlier read made TypeScript refuse a new record that had one of its values by chance](an-earlier-read-refuses-a-new-typescript-record.md) | a tester | broken promise | fixed |
+| [An earlier release builds and installs a recovery of a later format](an-earlier-release-recovers-a-later-format.md) | none | broken promise | fixed |
 | [An emptied server joins a recovered cluster](an-emptied-server-joins-a-recovered-cluster.md) | K10 | broken promise | fixed |
 | [A token file that is being rewritten ends a session whose token is still good](an-emptied-token-file-ends-a-good-session.md) | none | broken promise | fixed |
 | [An empty server joins another cluster while its seeds are down](an-empty-server-joins-a-stranger-while-its-seeds-are-down.md) | none | broken promise | fixed |
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
+| [An endless Python deadline lasts a tenth of a second](an-endless-python-deadline-lasts-a-tenth-of-a-second.md) | issue 77 | broken promise | fixed |
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
+| [A computed update overflows an 'integer' unnoticed](an-integer-add-overflows-unnoticed-in-typescript.md) | none | broken promise | fixed |
 | [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | fixed |
 | [An export of 0.4.0 that has a null value is refused whole](an-old-export-with-a-null-cannot-be-imported.md) | none | broken promise | fixed |
 | [A holder with a client of 0.4.0 lost its lease when it changed its value](an-old-holder-loses-its-lease.md) | none | broken promise | fixed |
@@ -624,17 +738,27 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow spell that was long over turned a conflict into an overload](an-old-slow-spell-hides-a-conflict.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
-| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | none | broken promise | open, without a test |
+| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | open |
+| [Calls that ran out of time on an overloaded entry were aborted as conflicts](an-overloaded-entry-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
+| [An undeployed web application stayed in memory](an-undeployed-application-stays-in-memory.md) | a rerun of earlier cases | broken promise | fixed |
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
+| [An update stored an added field at its default](an-update-stores-an-added-field-at-its-default.md) | none | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
 | [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
+| [Chromium holds back a reconnect](chromium-holds-back-a-reconnect.md) | none | broken promise | fixed |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
 | [Closing a busy connection leaves its leases](closing-a-busy-connection-leaves-its-leases.md) | a tester | broken promise | fixed |
+| [Closing a long Python lease does not end it, if the program has been quiet for two minutes](closing-a-long-python-lease-does-not-end-it.md) | issue 77 | broken promise | fixed |
+| [Closing a Python connection leaves its leases held](closing-a-python-connection-leaves-its-leases.md) | issue 77 | broken promise | fixed |
 | [Closing a connection during a reconnect left its leases](closing-in-a-reconnect-leaves-leases.md) | a tester | broken promise | fixed |
+| [`hawser colocate set` says that the shares are together while one is leaving](colocate-says-together-while-a-share-leaves.md) | issue 78 | broken promise | fixed |
+| [A burst of commits took a share to ten times its quota](commits-across-groups-pass-a-quota-many-times-over.md) | none | broken promise | fixed |
 | [`create` of a share that exists fails while the directory has no leader](create-needs-the-directory.md) | none | broken promise | fixed |
+| [The gateway cuts off a connection's first HTTP request if its body takes over 10 s](curls-large-commit-is-cut-off-after-ten-seconds.md) | issue 77 | broken promise | fixed |
+| [Deleted keys took a share sixty times past its quota](deleted-keys-pass-a-quota-and-fill-the-cluster.md) | none | broken promise | fixed |
 | [Ten deletions a second prevent every backup](deletions-prevent-backups.md) | K20 | broken promise | fixed |
 | [Creating or deleting one share costs as much as all shares together](each-new-share-costs-all-shares.md) | none | broken promise | fixed |
 | [One failed open takes all shares from a process that can reach none](failed-open-takes-all-shares.md) | C10 | broken promise | fixed |
@@ -644,6 +768,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
 | [With several groups, nothing commits while half of the time keepers are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | partly fixed |
+| [HTTP answers `HEAD`, a wrong method and an absolute address with 404](http-departs-from-its-standard.md) | issue 77 | broken promise | fixed |
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
@@ -652,26 +777,32 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
 | [`locate` of an existing share failed while the directory was down](locate-needs-the-directory.md) | a tester | broken promise | fixed |
+| [The history and lookups refused keys and values that can be stored](lookups-refuse-values-that-can-be-stored.md) | none | broken promise | fixed |
+| [Losing two of five servers failed calls](losing-two-of-five-servers-fails-calls.md) | none | broken promise | fixed |
 | [A few thousand blind puts missed their deadline](many-blind-puts-miss-their-deadline.md) | a tester | broken promise | fixed |
 | [The end of many leases delayed that of one in another share](many-leases-delay-anothers-end.md) | none | broken promise | fixed |
 | [Metrics and tracing wrap what an asynchronous body threw](metrics-and-tracing-wrap-what-a-body-threw.md) | none | broken promise | fixed |
 | [A writer with a new connection starves on a busy object](new-connection-starves.md) | L8 K31 | broken promise | fixed |
 | [No backup can be taken while one store is down](no-backup-while-one-server-is-down.md) | none | broken promise | fixed |
+| [No run has carried the port on a thousand machines](no-run-has-carried-the-port-on-a-thousand-machines.md) | K29 | broken promise | open, without a test |
 | [A backup with old duplicates cannot be restored into several groups](old-duplicates-stop-a-restore.md) | the eighth check | broken promise | fixed |
 | [Ranks older than five minutes are cut, which starves some writers](old-ranks-are-cut.md) | K33 | broken promise | fixed |
 | [A doubt on a map's first entry stopped TypeScript's puts to other keys](one-doubt-stops-typescript-puts-to-other-keys.md) | a tester | broken promise | fixed |
+| [One failure of a Python program's token function ends its leases and its connection](one-failure-of-pythons-token-function-ends-its-lease.md) | issue 77 | broken promise | fixed |
 | [One time key in another spelling blocked a whole map in Java](one-misspelled-time-key-blocks-the-whole-map.md) | a tester | broken promise | fixed |
 | [After one read of a busy counter, its adds went one at a time](one-reader-makes-adds-go-one-at-a-time.md) | a tester | broken promise | fixed |
 | [The TypeScript client tries only the gateways that it was given](only-given-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [The Java client dials only the first address of a host name](only-the-first-address-of-a-name-is-dialled.md) | none | broken promise | no bug |
-| [Ordinary tables that 0.4.0 imported are refused without options](ordinary-tables-now-need-options.md) | none | broken promise | partly fixed |
+| [Ordinary tables that 0.4.0 imported are refused without options](ordinary-tables-now-need-options.md) | none | broken promise | fixed |
 | [After a slow spell, processes are refused for minutes for their origins](origins-run-out.md) | L7 | broken promise | fixed |
 | [Outcomes expire while a hung disk keeps a group down](outcomes-expire-while-a-disk-hangs.md) | none | broken promise | fixed |
 | [Outcomes expire while half of the stores are away](outcomes-expire-while-half-of-the-stores-are-away.md) | a tester | broken promise | fixed |
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [Python 3.13 refuses the authority that the manual makes](python-refuses-the-documented-authority.md) | issue 61 | broken promise | fixed |
-| [Python stays with a frozen gateway](python-stays-with-a-frozen-gateway.md) | none | broken promise | open, without a test |
+| [Python stays with a frozen gateway](python-stays-with-a-frozen-gateway.md) | none | broken promise | fixed |
+| [A Python commit whose upload takes more than 13 s never gets through](pythons-large-commit-never-crosses-a-slow-link.md) | issue 77 | broken promise | fixed |
+| [Reading a choice as its own record stopped all puts of its sealed type](reading-a-choice-as-its-record-stops-all-puts-of-its-type.md) | none | broken promise | fixed |
 | [`/ready` misses a replica that is behind because of its network](ready-misses-a-late-replica.md) | K45 | broken promise | fixed |
 | [`recover install` refuses a disk that has room](recover-install-refuses-a-disk-that-has-room.md) | recover-install-refuses-a-disk-that-has-room | broken promise | fixed |
 | [Clients of an unreleased commit had calls refused in a rolling upgrade](refusals-in-a-rolling-upgrade.md) | K22 | broken promise | no bug |
@@ -687,15 +818,24 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
 | [Spring's `hawser.trust` cannot name a file inside the application's jar](springs-trust-fails-inside-a-jar.md) | none | broken promise | fixed |
+| [The status hid a gateway's cut paths](status-hides-a-gateways-cut-paths.md) | none | broken promise | fixed |
+| [The status said that all was well while a server was stopping](status-is-well-while-a-server-shuts-down.md) | none | broken promise | fixed |
+| [The status said that all was well of a disk too slow to commit on](status-is-well-with-a-slow-disk.md) | none | broken promise | fixed |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
+| [On busy hosts the port falls into an abort storm](the-abort-storm.md) | K23 | broken promise | open, without a test |
+| [The chart gives its servers no zones, and more history than their volumes hold](the-chart-gives-no-zones-and-too-much-history.md) | issue 78 | broken promise | fixed |
+| [The chart lets an upgrade stop a cluster that has one cut path](the-charts-rollout-stops-a-cluster-with-one-cut-path.md) | issue 78 | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |
+| [The example pages hide or keep their news](the-example-pages-hide-or-keep-their-news.md) | none | broken promise | fixed |
 | [The two example pages mislead in small ways](the-example-pages-mislead.md) | K40, K41 | broken promise | fixed |
 | [The heap grew by 14% in a soak](the-heap-grew-in-a-soak.md) | K38 | broken promise | not reproduced |
 | [The last of several overlapping writes is refused in an outage that the others sit out](the-last-write-is-refused-in-an-outage.md) | a tester | broken promise | fixed |
 | [The console's map jumps during a drag](the-map-jumps-during-a-drag.md) | none | broken promise | fixed |
+| [Beside servers of 0.5.0, the library refused a large delete](the-new-library-refuses-a-large-delete-until-the-switch.md) | none | broken promise | fixed |
 | [The npm package's types do not compile without `skipLibCheck`](the-npm-types-do-not-compile.md) | none | broken promise | fixed |
+| [The Spring example answers `If-Match: *` with 412 for a slot that is taken](the-spring-example-refuses-if-match-star.md) | issue 78 | broken promise | fixed |
 | [The steps of the upgrade fail for a cluster whose machines have changed](the-upgrade-forgets-how-a-cluster-grew.md) | none | broken promise | fixed |
 | [The window for large commits refuses a light load between distant servers](the-window-for-large-commits-refuses-a-light-load.md) | none | broken promise | fixed |
 | [A waiting turn is passed too often, for want of a frame](turn-waits-for-a-frame.md) | K22 K23 | broken promise | fixed |
@@ -706,9 +846,11 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
 | [TypeScript's `findAny` walks through every match](typescript-findany-walks-every-match.md) | a tester | broken promise | fixed |
+| [TypeScript turns Java's set into a list](typescript-turns-a-java-set-into-a-list.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
+| [Updates of different fields waited for each other until most were refused](updates-of-different-fields-queue-up-in-typescript.md) | a tester | broken promise | fixed |
 | [The steps for adding a server do not wait for it to join](waiting-for-a-server-that-has-not-joined.md) | none | broken promise | fixed |
 | [After widening to `BigDecimal`, old programs read nothing](widened-number-cannot-be-read.md) | C16 | broken promise | fixed |
 | [A process that wakes is refused on old news](woken-process-is-refused-on-old-news.md) | K21 | broken promise | fixed |

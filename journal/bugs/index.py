@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes the index of this folder and both tables of known issues from the pages here. Run it after changing a page."""
+"""Writes the index of this folder and the README's known issues from the pages here. Run it after changing a page."""
 import argparse
 import os
 import pathlib
@@ -9,12 +9,13 @@ import sys
 HARMS = ['lost data', 'wrong answer', 'security', 'crash', 'hang', 'broken promise']
 UNSHOWN = ['not reproduced', 'open, without a test']
 OPEN = ['open', 'partly fixed', *UNSHOWN]
-# The README shows only the worst open bugs. These pages go first among those of the same harm.
+# These pages go first among those of the same harm.
 WORST = [
+    'the-abort-storm.md',
     'half-of-the-stores-stop-every-group.md',
-    'an-outage-ends-a-live-holders-lease.md',
+    'a-cold-start-cannot-spare-the-first-three-stores.md',
+    'a-failover-at-full-load-fails-calls.md',
 ]
-ROWS_IN_README = 5
 HEAD = re.compile(r'# (?P<title>.+)\n\nReports: (?P<reports>.+?)\. Harm: (?P<harm>.+?)\. State: (?P<state>.+?)\.\n')
 FOR_USERS = re.compile(r'\*\*For users\.\*\* (.+?)(?:\n\n|\n?\Z)', re.S)
 KNOWN_ISSUES = re.compile(r'(?<=\| Harm \| What happens \|\n\|---\|---\|\n)(\|.*\n)*')
@@ -47,8 +48,7 @@ def index(bugs: list[Bug]) -> str:
         'One page for each bug that was found in or after commit 022522e1: who found it, how it showed, its cause, its'
         ' fix with what that cost, and its test. The ids are those of the reviews that reported them.\n'
         'A bug that is open has a test that is expected to fail and names its page, and a line among the'
-        ' [known issues](../../docs/known-issues.md). `index.py` writes that list, the five worst in the README,'
-        ' and this one.\n\n'
+        ' [known issues](../../README.md#known-issues). `index.py` writes that list, and this one.\n\n'
         f'| Bug | Reports | Harm | State |\n|---|---|---|---|\n{rows}')
 
 
@@ -80,14 +80,13 @@ def main() -> None:
     bugs = [read(page) for page in sorted(HERE.glob('*.md')) if page.name != 'README.md']
     bugs.sort(key=lambda bug: HARMS.index(bug['harm']))
     open_bugs = [bug for bug in bugs if bug['state'] in OPEN]
-    open_bugs.sort(key=lambda bug: (HARMS.index(bug['harm']), bug['page'] not in WORST))
+    open_bugs.sort(key=lambda bug: (HARMS.index(bug['harm']), [*WORST, bug['page']].index(bug['page'])))
     open_pages = {bug['page'] for bug in open_bugs if bug['state'] not in UNSHOWN}
     shown = pages_of_expected_failures()
     faults = [f'{page} is open, and no expected failure names it.' for page in sorted(open_pages - shown)]
     faults += [f'An expected failure names {page}, which is no open bug.' for page in sorted(shown - open_pages)]
-    tables = {ROOT / 'README.md': open_bugs[:ROWS_IN_README], ROOT / 'docs/known-issues.md': open_bugs}
-    texts = {document: known_issues(document, listed) for document, listed in tables.items()}
-    for path, text in {HERE / 'README.md': index(bugs), **texts}.items():
+    readme = ROOT / 'README.md'
+    for path, text in {HERE / 'README.md': index(bugs), readme: known_issues(readme, open_bugs)}.items():
         if not check:
             path.write_text(text, 'utf-8')
         elif path.read_text('utf-8') != text:
