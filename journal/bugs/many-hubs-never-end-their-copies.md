@@ -12,6 +12,10 @@ Reports: none. Harm: hang. State: fixed.
 
 **Cost.** A gateway that is over 50 ms from the stores pulls two shares at a time, as in 0.5.0.
 
-**What is left.** Two pulls each can do the same, with four times as many gateways or a quarter of the bandwidth. That is reasoned, and would be so in 0.5.0 too.
+**It came back.** A review ran the same story on links of 2 MB a second. Two pulls for each of forty hubs were then 5 s of the link, so no large copy ended, and a commit ended as unknown. The window for copies lapsed after 32 ms, whatever the link had carried.
 
-**Test.** `DearToMoveTest.aLongQueueOfSharesIsCopiedSeveralAtATimeIfChunksComeQuickly`. The whole story is [`ManyCopies.java`](../decisions/gateway/fast-copies/ManyCopies.java), with `40 16 100 8000000 120`.
+**The second fix.** A replica keeps no more chunks on their way than [its link carries in half a second](../decisions/gateway/fast-copies.md#a-narrow-link), and serves the oldest copies first while that binds. The same story now ends copies at the link's pace, and no commit waits for over 0.2 s.
+
+**Its cost.** On a narrow link a share of over 32 KB waits for the copies ahead of it. Gateways that are far away need a few round trips to reach their full rate together.
+
+**Test.** `ManyCopiesTest`, `CopyLinkTest` and `DearToMoveTest.aLongQueueOfSharesIsCopiedSeveralAtATimeIfChunksComeQuickly`.

@@ -20,6 +20,20 @@ Only the last was built.
 A crowded leader and a move keep the old rate. A hub pulls one more share at a time for each 32 that wait, up to eight, but [only while its chunks come quickly](../../bugs/many-hubs-never-end-their-copies.md).
 The shares that most sessions wait for go first, or the other processes of a lost gateway would wait behind its reader of all shares.
 
+## A narrow link
+
+The window's lapse assumes 32 MB a second. With less, [many hubs never ended their copies](../../bugs/many-hubs-never-end-their-copies.md). `CopyLink` adds a bound that follows the link, and is at least 512 KB. These were tried in the simulation, with twenty hubs on links of 0.6 MB a second, which need 67 s for their forty copies.
+
+| Version | What happened |
+|---|---|
+| Twice what has arrived in 250 ms. A chunk lapses after 2 s, or when a later one arrives | Chunks that share a link arrive together, so the bound doubled with each burst. Five copies had ended after 40 s |
+| Each chunk is credited only with its part of those 250 ms | A short last chunk overtook the others, which then counted no longer, and lapses let ever more in. 22 had ended after 100 s |
+| **Only a chunk that was four times as quick excuses others, the lapse is 8 s, and the oldest copy goes first** | All ended within 85 s |
+
+Commits in that last run still took up to 5 s. We suspect the simulated link, which gives a connection one message in each turn however small that is, but did not show it. At 2 MB a second they took 0.2 s.
+
+The narrow links may be those of a few hubs. So no hub counts for over half of the bound, and every 2 s a hub that has not been tried gets a chunk out of turn. Shares of one small message, and moves, do not wait.
+
 ## Measured
 
 [`CopyTime.java`](fast-copies/CopyTime.java) has three fresh gateways in turn copy 400 shares, of about 165 MB in all, beside 3,000 commits a second. All eight processes shared two or three cores of a machine with a load of 250, without TLS. It is one run of each build, so the changes were not timed apart.

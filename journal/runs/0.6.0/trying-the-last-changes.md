@@ -6,7 +6,7 @@ A reader who wrote none of it read the changes of product code from a3e8d30a7 to
 |---|---|---|
 | Twelve keepers | Reading only: the bound on old disks, the choice of whole groups, and older folders | No fault. A cluster that a3e8d30a7 founded goes on asking for five keepers. That is safe, but it can stop after a restart beside a lost group, until `hawser keepers 12` |
 | Clients' handshakes wait | Reading only | The wait ends after 15 s even without a leader. Peers never wait, and the chart's probes use the monitor's port. A command can wait for those 15 s behind a crowd |
-| Copies by a window | [`ManyCopies.java`](../../decisions/gateway/fast-copies/ManyCopies.java) | See below |
+| Copies by a window | What is now `ManyCopiesTest` | See below |
 | Dropping objects, and going back to a gateway | 184 seeds from 770000, in a build that drops objects at the first sweep and takes every process to be dear to move | None failed, with 145 drops and 17 returns. TypeScript's return was only read |
 | Room beside a hot share | `peak --scale 0.02 --fault overload --duration 60s` | See below |
 | A quick call is raced twice | Its new tests, without the change | They fail in Java and TypeScript. The cases that guard the limits pass, as they should: a body of 30 ms, and a longer way. Java's case of the longer way fails if its own rule is taken out |

@@ -6,6 +6,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.replication.world.Mailbox;
+import dev.hawser.replication.world.Mesh;
 import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Size;
 import dev.hawser.server.peers.ToGroup;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A follower hands out copies too, to the hubs that it feeds. It only sends what it has, and leaves all other answers to the leader.
  *
  * <p>A copy shares this replica's threads and network with the commits, and a hub would take all of both. So while the
- * group is busy, all of them together get one {@link CopyWindow}.
+ * group is busy, all of them together get one {@link CopyWindow}. On a {@linkplain CopyLink narrow link}, the oldest go first. A hub
+ * waits for a first chunk without end, but begins again if a later one is late.
  *
  * <p>A frozen share keeps alive all that is overwritten later, and any number of hubs may be slow. So each chunk for a hub is cut from the
  * share as it then is, and the hub evens them out with the feed. A move's pass is frozen, and a target has one at a time.
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Copies {
     private static final int LAPSE_TICKS = 100;
     private static final int MAX_CHUNK_BYTES = 128 << 10;
+    private static final long LOOK_AT_LINK_MICROS = 2_000;
 
     private final GroupContext context;
     private final GroupState state;
@@ -52,6 +55,7 @@ public final class Copies {
     private final Set<OpenCopy> asked = new LinkedHashSet<>();
 
     private final CopyWindow window = new CopyWindow();
+    private final CopyLink link;
     private final boolean isFollower;
     private final BooleanSupplier isCrowded;
 
@@ -87,6 +91,8 @@ public final class Copies {
         this.context = context;
         this.state = state;
         this.tail = tail;
+        link = new CopyLink(to ->
+                context.paths().isCarrying(to) && context.paths().liveness().isUp(to.server()));
         latestOpening = (long) term << 32;
     }
 
@@ -207,6 +213,9 @@ public final class Copies {
         if (isNext && copy instanceof HubCopy && !isCrowded.getAsBoolean()) {
             window.onArrived(id);
         }
+        if (isNext && !asked.contains(copy)) {
+            link.onAsked(copy.to, id, chunk == 0);
+        }
         copy.askedNumber = Math.max(copy.askedNumber, chunk);
         asked.add(copy);
         serveAfter(0);
@@ -238,6 +247,7 @@ public final class Copies {
         open.values()
                 .removeIf(copy -> context.nowMicros() - copy.askedAtMicros
                         > context.paths().silence().microsOf(LAPSE_TICKS));
+        asked.removeIf(copy -> !open.containsKey(copy.id));
     }
 
     private void serveAfter(long micros) {
@@ -255,7 +265,11 @@ public final class Copies {
         long waitMicros =
                 window.microsUntilRoom((long) cutting * chunkBytes(), isCrowded.getAsBoolean(), context.nowMicros());
         if (waitMicros == 0 && !asked.isEmpty()) {
-            OpenCopy copy = asked.iterator().next();
+            OpenCopy copy = nextToServe();
+            if (copy == null) {
+                serveAfter(LOOK_AT_LINK_MICROS);
+                return;
+            }
             asked.remove(copy);
             copy.isBeingCut = true;
             cutting++;
@@ -264,7 +278,26 @@ public final class Copies {
         serveAfter(waitMicros);
     }
 
+    private @Nullable OpenCopy nextToServe() {
+        long nowMicros = context.nowMicros();
+        boolean hasRoom = link.hasRoom((long) cutting * chunkBytes(), nowMicros);
+        if (hasRoom && !link.isNarrow(nowMicros)) {
+            return asked.iterator().next();
+        }
+        for (OpenCopy copy : asked) {
+            if (!copy.waitsForLink() || (hasRoom && link.isDueForTrial(copy.to, nowMicros))) {
+                return copy;
+            }
+        }
+        return hasRoom
+                ? open.values().stream().filter(asked::contains).findFirst().orElse(null)
+                : null;
+    }
+
     private void onSent(OpenCopy copy, int bytes) {
+        if (copy instanceof HubCopy) {
+            link.onSent(copy.to, copy.id, bytes, copy.isOver(), context.nowMicros());
+        }
         copy.isBeingCut = false;
         cutting--;
         copy.sentBytes = bytes;
@@ -298,6 +331,11 @@ public final class Copies {
         abstract void send(IntConsumer onSent);
 
         abstract boolean isOver();
+
+        /** A move has one piece on its way, and a small share is one small message, so neither of them does. */
+        boolean waitsForLink() {
+            return false;
+        }
     }
 
     /** A share as of an index, and the most that it can keep alive. */
@@ -309,6 +347,7 @@ public final class Copies {
         private final int server;
         private final ToGroup.AskCopy ask;
         private final long opening = ++latestOpening;
+        private final boolean isLarge;
 
         /** Remembered deletes may far outweigh the objects, and a hub needs them only to spare a late process a fresh copy. */
         private final boolean hasDeletes = context.heap().clusterLevel() == Heap.Level.ROOMY;
@@ -327,6 +366,12 @@ public final class Copies {
             super(ask.copy(), new Mailbox(server, Mailbox.Kind.HUB, 0));
             this.server = server;
             this.ask = ask;
+            isLarge = state.recentBytesOf(ask.share()) >= Mesh.LARGE_MESSAGE_BYTES;
+        }
+
+        @Override
+        boolean waitsForLink() {
+            return isLarge;
         }
 
         @Override

@@ -456,6 +456,11 @@ public final class GroupState extends GroupView {
                 2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
     }
 
+    /** Returns about how much of the heap a share took a moment ago, without waiting for the latest commits. */
+    public long recentBytesOf(int share) {
+        return objects.lagging(share).heldBytes();
+    }
+
     /** Returns about how much of the heap each share takes, by id. */
     public Map<Integer, Long> bytesByShare() {
         Map<Integer, Long> bytes = new HashMap<>();
