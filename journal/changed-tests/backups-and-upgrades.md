@@ -8,4 +8,4 @@
 | `PartialCutTest` | It also demands that both ends of a cut say so | It only adds |
 | `RecoverTest`, `LostSiteTest` | They also restore the closed shares, check the files' format, and seek an old position | They only add |
 | `MirrorTest` | Its database comes from the class `Postgres` | The code has only moved |
-| `WireVectorsTest`, `JwtAuthenticatorTest` | They pass a new argument | No assertion has changed |
+| `BackedUpHistoryTest`, `WireVectorsTest`, `JwtAuthenticatorTest` | They pass a new argument | No assertion has changed |

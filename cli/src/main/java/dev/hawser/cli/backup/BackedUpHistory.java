@@ -11,7 +11,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads the commits to the shares of a pattern from a continuous backup, with no cluster. It ends where a restore would, and leaves none out
  * in silence. A reader returns false to stop.
+ *
+ * @param isForAnOperator if not, it leaves out the shares that were discarded, and fails at a commit of one that is still closed, as a gateway does
  */
-public record BackedUpHistory(Path path, String pattern) {
+public record BackedUpHistory(Path path, String pattern, boolean isForAnOperator) {
     /** Reads what follows one of the cluster's positions, or without one all. */
     public void readAfter(@Nullable String position, Predicate<FeedCommit> reader) {
         try {
@@ -32,7 +36,7 @@ public record BackedUpHistory(Path path, String pattern) {
             int base = position == null
                     ? folder.bases().first()
                     : lastBase(folder, manifest -> manifest.time() <= after.wholeTime());
-            read(folder, base, after, increment -> false, reader);
+            read(folder, base, after, increment -> false, commit -> false, reader);
         } catch (IOException failure) {
             throw unreadable(failure);
         }
@@ -55,8 +59,8 @@ public record BackedUpHistory(Path path, String pattern) {
                     HistoryPosition.after(folder.manifest(base).time()),
                     increment -> until != null && reaches(increment, until),
                     commit -> (since != null && isBy(since, commit.time(), commit.timeOfDay()))
-                            || (until != null && !isBy(until, commit.time(), commit.timeOfDay()))
-                            || reader.test(commit));
+                            || (until != null && !isBy(until, commit.time(), commit.timeOfDay())),
+                    reader);
         } catch (IOException failure) {
             throw unreadable(failure);
         }
@@ -81,18 +85,44 @@ public record BackedUpHistory(Path path, String pattern) {
             int base,
             HistoryPosition after,
             Predicate<Increment> isLast,
+            Predicate<FeedCommit> isSkipped,
             Predicate<FeedCommit> reader)
             throws IOException {
         Manifest manifest = folder.manifest(base);
+        var unopened = new UnopenedShares(manifest);
+        HistoryPosition surveyed = folder.readOn(base, next -> {
+                    unopened.take(next);
+                    return true;
+                })
+                .position();
+        Map<Long, String> closedByTime = new HashMap<>();
+        unopened.stillClosed().forEach((name, times) -> {
+            if (!isForAnOperator && NamePatterns.matches(pattern, name)) {
+                times.forEach(time -> closedByTime.put(time, name));
+            }
+        });
         var commits = new StoredCommits(
-                manifest.history(), manifest.time(), after, share -> NamePatterns.matches(pattern, share));
+                manifest.history(),
+                manifest.time(),
+                after,
+                share -> NamePatterns.matches(pattern, share.name())
+                        && (isForAnOperator || !unopened.isDiscarded(share.id())));
         var isOver = new AtomicBoolean();
         BackupFolder.End end = folder.readOn(base, next -> {
+            if (next.increment().through().isAfter(surveyed)) {
+                // The backup has gone on since the first reading.
+                requireAgreement(commits);
+                isOver.set(true);
+                return false;
+            }
             List<FeedCommit> whole = commits.take(next.increment());
             if (commits.wholeTime() >= after.time()) {
                 requireAgreement(commits);
             }
-            isOver.set(!whole.stream().allMatch(reader) || isLast.test(next.increment()));
+            isOver.set(!whole.stream()
+                            .filter(isSkipped.negate())
+                            .allMatch(commit -> reader.test(requireOpen(commit, closedByTime)))
+                    || isLast.test(next.increment()));
             return !isOver.get();
         });
         if (isOver.get()) {
@@ -110,6 +140,17 @@ public record BackedUpHistory(Path path, String pattern) {
                                     : " To accept the gap, go on after " + startOf(folder, afterGap) + "."));
         }
         requireAgreement(commits);
+    }
+
+    private FeedCommit requireOpen(FeedCommit commit, Map<Long, String> closedByTime) {
+        String share = closedByTime.get(commit.time());
+        if (share != null) {
+            throw new IllegalStateException(
+                    ("The share '%s' is still closed at the end of %s, and may yet be discarded. Go on once it is open or gone."
+                                    + " After the loss of a site, finish or reopen it in the new cluster, and add --as-operator here.")
+                            .formatted(share, path));
+        }
+        return commit;
     }
 
     private void requireAgreement(StoredCommits commits) {

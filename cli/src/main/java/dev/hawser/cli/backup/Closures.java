@@ -87,6 +87,14 @@ public final class Closures {
         }
     }
 
+    boolean isListedClosed(int id) {
+        return wasClosed.getOrDefault(id, false);
+    }
+
+    boolean isListedOpen(int id) {
+        return !wasClosed.getOrDefault(id, id > lastListedId);
+    }
+
     /** The spool must have the share as of the moment. */
     public boolean isClosed(ListedShare share, Spool spool) {
         Boolean known = wasClosed.get(share.id());

@@ -128,7 +128,7 @@ public final class ChangesCommand extends PrintingCommand {
         if (out() instanceof StandardOutput output && output.isFile()) {
             output.beginOnAFreshLine();
         }
-        new BackedUpHistory(folder, Objects.requireNonNull(pattern)).readAfter(after, commit -> {
+        new BackedUpHistory(folder, Objects.requireNonNull(pattern), cluster.isOperator()).readAfter(after, commit -> {
             shown.narrow(commit);
             if (!shown.skips(commit)) {
                 out().print(format.commits().lineOf(commit));

@@ -83,7 +83,7 @@ public final class HistoryCommand extends PrintingCommand {
                 until == null ? null : until.timeOfDay());
         if (backup != null) {
             Predicate<FeedCommit> matches = HistorySearch.narrowingTo(query);
-            new BackedUpHistory(backup, query.pattern()).readSpan(since, until, commit -> {
+            new BackedUpHistory(backup, query.pattern(), cluster.isOperator()).readSpan(since, until, commit -> {
                 if (!matches.test(commit)) {
                     return true;
                 }

@@ -73,7 +73,7 @@ class BackedUpHistoryTest {
 
     private List<Long> read(@Nullable String position, Meanwhile atFirstCommit) {
         seconds.clear();
-        new BackedUpHistory(folder.files().path(), "*").readAfter(position, commit -> {
+        new BackedUpHistory(folder.files().path(), "*", false).readAfter(position, commit -> {
             try {
                 if (seconds.isEmpty()) {
                     atFirstCommit.happen();

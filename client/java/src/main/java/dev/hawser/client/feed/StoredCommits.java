@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  */
 public final class StoredCommits {
     private final Positions positions;
-    private final Predicate<String> isWantedShare;
+    private final Predicate<ListedShare> isWantedShare;
     private final HistoryPosition after;
     private final Deque<RecordedCommit> unfinished = new ArrayDeque<>();
 
@@ -30,7 +30,7 @@ public final class StoredCommits {
     private long wholeTime;
 
     /** Takes the increments that follow a base, and gives the commits after a position, which must not lie before that. */
-    public StoredCommits(long history, long baseTime, HistoryPosition after, Predicate<String> isWantedShare) {
+    public StoredCommits(long history, long baseTime, HistoryPosition after, Predicate<ListedShare> isWantedShare) {
         positions = new Positions(history);
         this.isWantedShare = isWantedShare;
         this.after = after;
@@ -51,7 +51,7 @@ public final class StoredCommits {
     public List<FeedCommit> take(Increment increment) {
         Map<Integer, String> names = new HashMap<>();
         for (ListedShare share : increment.shares()) {
-            if (isWantedShare.test(share.name())) {
+            if (isWantedShare.test(share)) {
                 names.put(share.id(), share.name());
             }
         }

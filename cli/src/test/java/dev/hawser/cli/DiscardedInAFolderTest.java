@@ -1,0 +1,54 @@
+package dev.hawser.cli;
+
+import static dev.hawser.cli.Ran.hawser;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Hawser;
+import dev.hawser.testkit.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A consumer that reads a continuous backup sees as much of a closed share as one that reads the cluster. */
+@Timeout(180)
+class DiscardedInAFolderTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"discard", "reopen"})
+    void itStopsAtAClosedShareAndLeavesOutADiscardedOne(String fate, @TempDir Path temporary) throws Exception {
+        Path folder = temporary.resolve("port");
+        Path file = temporary.resolve("port.backup");
+        try (var cluster = TestCluster.start(1);
+                var backup = new RunningBackup(cluster.addresses(), folder)) {
+            String address = cluster.addresses();
+            Hawser hawser = cluster.connect();
+            hawser.createFeed("billing", "yard/*");
+            var slots = hawser.create("yard/A").map("slots", String.class);
+            hawser.run(tx -> slots.put(tx, "A1", "MSKU1"));
+            hawser("backup", "-c", address, file).succeeded();
+            hawser("restore", "-c", address, file, "--shares", "yard/A", "--as", "yard/new")
+                    .succeeded();
+            hawser.run(tx -> slots.put(tx, "A2", "MSKU2"));
+            backup.awaitThePresent();
+
+            assertThat(hawser("changes", "yard/*", "--from", folder).failed())
+                    .contains("MSKU1", "'yard/new' is still closed")
+                    .doesNotContain("\"yard/new", "MSKU2");
+            assertThat(hawser("changes", "yard/A", "--from", folder).succeeded())
+                    .contains("MSKU2");
+            assertThat(hawser("changes", "yard/*", "--from", folder, "--as-operator")
+                            .succeeded())
+                    .contains("yard/new");
+
+            hawser(fate, "-c", address, "yard/new").succeeded();
+            backup.awaitThePresent();
+
+            assertThat(hawser("changes", "yard/*", "--from", folder).succeeded())
+                    .contains("MSKU2")
+                    .matches(lines -> lines.contains("yard/new") == fate.equals("reopen"))
+                    .isEqualTo(hawser("changes", "yard/*", "-c", address, "--consumer", "billing", "--until-now")
+                            .succeeded());
+        }
+    }
+}
