@@ -10,6 +10,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** Every number gets the normal form of `values/numbers.ts`, which rests on the one exact comparison.
 
-**Cost.** None that could be measured.
+**Cost.** Building an index of 10,000 decimals took 105 ms against 93 to 100, on a busy machine.
 
 **Test.** "Generated numbers" in `stored-forms.test.ts`.

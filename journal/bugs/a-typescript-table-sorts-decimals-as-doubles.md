@@ -10,6 +10,6 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Fix.** `values/numbers.ts` has the one exact comparison. It counts a double as the cluster's indexes do. It computes no power, so a huge exponent costs nothing.
 
-**Cost.** A table converts each decimal once. Only numbers whose nearest doubles tie are compared digit by digit.
+**Cost.** A table converts each decimal once. Only numbers whose nearest doubles tie are compared digit by digit. Building a table of 10,000 rows by a decimal took 79 ms against 57 to 63, on a busy machine. By a number it took the same as before.
 
 **Test.** "Generated numbers" in `stored-forms.test.ts`, which also passed 10,000 seeds.

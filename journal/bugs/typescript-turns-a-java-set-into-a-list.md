@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** A write throws if it has another of the three than the run has met in that place: in what it replaces, in the first entry, or in what it has read. The leader denies a blind write if the other kind has arrived since the snapshot. Only a map fits `[keys, values]`. We do not turn the array into a set, as that would drop its order and its repeats. An array that a program puts into an empty collection, in a run that has read no original, is a list.
 
-**Cost.** Changing the kind takes `overwrite` or the shape `'any'`. A run that meets a nested collection walks its written values once more.
+**Cost.** Changing the kind takes `overwrite` or the shape `'any'`. A run that meets a nested collection walks its written values once more. An edit of a box with 20 parcels took 294 to 324 µs in the client against 242 to 285, on a busy machine. A flat `get` and `put` took the same as before.
 
 **Test.** "A list, a set and a map" in `stored-forms.test.ts`, and "a blind put is refused if a set has arrived" in `stored-types.test.ts`.

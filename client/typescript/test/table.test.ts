@@ -5,6 +5,7 @@ import { Decimal, Instant, RangeNotOpenError, type ReadContext, type Snapshot, t
 import { useCluster } from './support/cluster.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway } from './support/scripted-gateway.js';
 import { storing } from './support/local-share.js';
+import { LocalShare } from './support/local-share.js';
 
 const cluster = useCluster('plain');
 const BOX = { owner: 'string?', feet: 'number', tons: 'number?' } as const;
@@ -180,4 +181,18 @@ test.each([1000, 100_000])('a change among %i rows costs a logarithm', (size) =>
 
   expect(comparisons / (1.5 * size)).toBeLessThan(2 * Math.log2(size));
   expect(ranking.slice(1, 3)).toEqual([size / 2 + 1, size / 2 + 2]);
+});
+
+// journal/bugs/a-table-forgets-pages-that-are-in-use.md
+test('each of many pages in use stays the very same array', () => {
+  const local = new LocalShare();
+  const numbers = local.share.map<number>('numbers', 'integer');
+  const starts = Array.from({ length: 100 }, (_, start) => start);
+  local.run((tx) => starts.forEach((number) => numbers.put(tx, number, number)));
+  const sorted = table(numbers, { orderBy: (number) => number });
+  const pages = starts.map((start) => sorted.page(local.snapshot, start, 1));
+
+  local.run((tx) => numbers.put(tx, 100, 100));
+
+  for (const start of starts) expect(sorted.page(local.snapshot, start, 1)).toBe(pages[start]);
 });

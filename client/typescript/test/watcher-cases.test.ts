@@ -32,7 +32,7 @@ test.for(cases)('%s', async (lines) => {
     if (verb === 'watch') hawser.watch((_, changes) => hear(changes));
     else if (verb === 'put') void (gateway.entry(share, ++time, ...puts), gateway.endFrame(time));
     else if (verb === 'copy') void (gateway.freshCopy(share, ...puts), gateway.endFrame(++time));
-    else if (verb === 'delete') void gateway.deleted(share, rest.includes('unseen') ? undefined : time);
+    else if (verb === 'delete') void gateway.deleted(share, rest.includes('unseen') ? undefined : time + rest.length);
     else if (verb === 'close') shares[share - 1]!.close();
     else {
       expect(['run', 'forget']).toContain(verb);

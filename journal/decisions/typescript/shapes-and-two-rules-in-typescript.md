@@ -30,7 +30,7 @@ Those without numbers were only reasoned about.
 | | Only a copy of the very bytes | A form could be saved only once, as its second save replaces other bytes than it read |
 | | Those, or a copy that was read from that key and has the same unknown fields | **Chosen** |
 | Optional fields | `'note?': 'string'` | It clashes with stored names that end in `?`, and the compiler would demand a change of every shape with an optional field |
-| | `note: 'string?'` | **Chosen.** Only numbers and booleans must have it. An optional nested record takes a declared type |
+| | `note: 'string?'` | **Chosen.** At first only numbers and booleans had to have it. [Now every field that may be missing does](what-a-missing-field-means-in-typescript.md) |
 | `update` without a shape | Allow scalars | It could store a misspelt field or a wrong type, and the comparison of kinds by path would have had to stay |
 | | Refuse it | **Chosen.** `moveTo` and `discard` need no shape |
 | A lone delete in a share that is not open | Read the key | It would lose on a busy object |

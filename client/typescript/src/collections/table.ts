@@ -11,7 +11,7 @@ import type { SharedMap } from './map.js';
 import { Projection } from './projection.js';
 import { Ranking } from './ranking.js';
 
-const REMEMBERED_PAGES = 32;
+const FEW_PAGES = 32;
 
 /** Texts are ordered by their UTF-16 code units. A missing value comes after all others. */
 export type Sortable =
@@ -65,7 +65,9 @@ export class Table<K, V, Sum extends string = never> extends Handle {
   readonly #projections: Projection<K, V, Row<K, V>>[];
   readonly #rows = new Ranking<Row<K, V>>(compareRows);
   readonly #sums: Map<string, ExactSum>;
-  readonly #pages = new Map<string, readonly TableRow<K, V>[]>();
+  /** The last page of each slice, for as long as anybody has it. */
+  readonly #pages = new Map<string, WeakRef<readonly TableRow<K, V>[]>>();
+  #pagesToSweepAt = FEW_PAGES;
 
   /** @internal */
   constructor(maps: readonly SharedMap<K, V>[], options: TableOptions<V, Sum>, skipsUnreadable: boolean) {
@@ -115,11 +117,13 @@ export class Table<K, V, Sum extends string = never> extends Handle {
     const rows = backwards ? this.#rows.slice(end - count, end).reverse() : this.#rows.slice(from, from + count);
     if (context.edits) return markingAll(() => rows.map((row) => this.#readIn(context, row)));
     const label = `${from} ${count} ${backwards}`;
-    const [old, now] = [this.#pages.get(label), rows.map((row) => (row.shown ??= this.#show(row)))];
-    const page = old?.length === now.length && old.every((row, i) => row === now[i]) ? old : Object.freeze(now);
-    this.#pages.delete(label);
-    if (this.#pages.set(label, page).size > REMEMBERED_PAGES) this.#pages.delete(this.#pages.keys().next().value!);
-    return page;
+    const [old, now] = [this.#pages.get(label)?.deref(), rows.map((row) => (row.shown ??= this.#show(row)))];
+    if (old?.length === now.length && old.every((row, i) => row === now[i])) return old;
+    if (this.#pages.set(label, new WeakRef(now)).size > this.#pagesToSweepAt) {
+      for (const [other, page] of this.#pages) if (!page.deref()) this.#pages.delete(other);
+      this.#pagesToSweepAt = FEW_PAGES + 2 * this.#pages.size;
+    }
+    return Object.freeze(now);
   }
 
   size(context: ReadContext): number {

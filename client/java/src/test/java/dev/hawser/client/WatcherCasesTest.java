@@ -48,7 +48,9 @@ class WatcherCasesTest extends ClientStory {
             case "watch" -> client.watch(watcherThread::add, (snapshot, changes) -> hear(changes));
             case "put" -> gateway.send(entry(share, ++time, foreign(time), puts), end(time));
             case "copy" -> gateway.send(section(share, Section.Kind.FRESH_COPY, puts), end(++time));
-            case "delete" -> gateway.send(new ToProcess.Deleted(List.of(share), words.contains("unseen") ? 0 : time));
+            case "delete" ->
+                gateway.send(new ToProcess.Deleted(
+                        List.of(share), words.contains("unseen") ? 0 : time + (words.contains("ahead") ? 1 : 0)));
             case "close" -> (share == YARD ? yard : berth).close();
             case "run" -> runWatcher();
             case "forget" -> {
