@@ -49,6 +49,22 @@ describe('a missing field', () => {
     expect(stored()).toEqual({ a: { number: 'A' }, b: { number: 'B', isCold: true } });
   });
 
+  test('is stored by a copy whose shape would read it as null', () => {
+    const { local, boxes, stored } = storing({ a: { number: 'A' } });
+    const nullable = boxes.withShape({ ...BOX, tier: 'integer?' });
+
+    local.run((tx) => nullable.put(tx, 'b', { ...boxes.withShape(BOX).require(tx, 'a'), tier: 0 }));
+
+    expect(stored().b).toEqual({ number: 'A', tier: 0 });
+  });
+
+  test('that is read as zero takes no guard for null', () => {
+    const { local, boxes } = storing({ a: { number: 'A' } });
+    const update = { set: { tier: 1 }, onlyIf: { tier: null } };
+
+    expect(() => local.run((tx) => boxes.withShape(BOX).update(tx, 'a', update))).toThrow("declare it 'integer?'");
+  });
+
   test.for(['open', 'remote'] as const)('is the same to a guard: %s', async (way) => {
     const { hawser, boxes } = await reaching(way, { number: 'A' }, BOX);
     const passes = async (onlyIf: Record<string, unknown>) =>

@@ -88,6 +88,14 @@ describe('a list, a set and a map', () => {
     expect(stored()).toEqual({ a: { tags } });
   });
 
+  test('may become another of them in another collection', () => {
+    const { local, shaped, empty, copyIn } = shaping({ a: { tags: new Set(['a']) } }, { tags: ['string'] });
+
+    local.run((tx) => empty.put(tx, 'a', { tags: [...(shaped.require(tx, 'a').tags as Set<string>)] }));
+
+    expect(copyIn('empty', 'a')).toEqual({ tags: ['a'] });
+  });
+
   test('may lie inside each other', () => {
     const tags = [new Set(['a'])];
     const { local, shaped } = shaping({ a: { tags } }, { tags: [['string']] });

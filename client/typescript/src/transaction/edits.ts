@@ -38,7 +38,7 @@ export class Edits {
   #formsMet = 0;
   /** For each label, the tags that JSON cannot hold, each with a site that has it. */
   readonly #typedTags = new Map<string, Map<number, Site>>();
-  /** For each place in a collection's values, the tags that decide what may be written there. Lists, sets and maps also go by their labels. */
+  /** For each place in a collection's values, the tags that decide what may be written there. */
   readonly #tagsByPlace = new Map<string, Map<number, Site>>();
   /** Whether it must see what it replaces even if it writes no value, as it computes a field or may remove unknown ones. */
   #mustSee = false;
@@ -184,7 +184,7 @@ export class Edits {
   }
 
   #requireSameCollection(site: Site, tag: number, at: Position): void {
-    const met = this.#tagsByPlace.get(placeOf(site, at)) ?? this.#tagsByPlace.get(nestedLabelOf(site, at));
+    const met = this.#tagsByPlace.get(placeOf(site, at));
     const other = met?.has(tag) === false && [...met].find(([stored]) => KINDS[stored] === 'collection');
     if (!other) return;
     throw changedType(
@@ -225,11 +225,11 @@ export class Edits {
   }
 
   #notePlaceOf(tag: number, site: Site, at: Position): void {
-    const note = (place: string) => entryOf(this.#tagsByPlace, place, () => new Map()).set(tag, site);
-    if (isCheckedCollection(tag, at)) note(nestedLabelOf(site, at));
-    else if (tag !== Tag.float && tag !== Tag.decimal && (tag !== Tag.string || site.layout)) return;
+    const decides =
+      tag === Tag.string ? !site.layout : tag === Tag.float || tag === Tag.decimal || isCheckedCollection(tag, at);
+    if (!decides) return;
     if (tag === Tag.float && this.#forms.has(labelOf(site, at))) this.#formsMet++;
-    note(placeOf(site, at));
+    entryOf(this.#tagsByPlace, placeOf(site, at), () => new Map()).set(tag, site);
   }
 }
 
@@ -248,9 +248,6 @@ const isCheckedCollection = (tag: number, { layout }: Position): boolean =>
 
 const placeOf = ({ reader, collection }: Site, { path }: Position): string =>
   `${reader.base.id}\0${collection}\0${path}`;
-
-/** Tells a field's collection from those inside it. */
-const nestedLabelOf = (site: Site, at: Position): string => `\0${labelOf(site, at)}${/(?<!\/)\/*$/.exec(at.path)![0]}`;
 
 /** Fields of one name go together if their records have the same shape, or none. A value that no field holds goes by its collection. */
 const labelOf = ({ collection }: Site, { name, holder }: Position): string =>

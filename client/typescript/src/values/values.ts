@@ -171,7 +171,7 @@ class Encoder {
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
       if (
-        forms.length > 0 &&
+        field.layout?.isRequired &&
         isZero(value) &&
         forms.some(([name, stored]) => name === field.name && stored === LEFT_OUT)
       )
