@@ -8,8 +8,8 @@ Reports: none. Harm: security. State: fixed.
 
 **Cause.** A cluster has one such order, and a new one replaced it whatever its time.
 
-**Fix.** The gateway gives the new order the later of the two times. Only `never` lifts it. The order's ticket lapses if another has come between, so the directory's command is unchanged.
+**Fix.** The gateway keeps the order with the later time, and only `never` lifts it. If the two spare different tokens, it refuses the new one: our first fix joined them, and a tester found that this locked the first operator out. The order's ticket lapses if another has come between, so the directory's command is unchanged.
 
 **Cost.** None.
 
-**Test.** `AccessChangesTest.revokingAllTokensOfAnEarlierTimeLetsNoneBackIn`.
+**Test.** `AccessChangesTest.revokingAllTokensOfAnEarlierTimeLetsNoneBackIn` and `norDoesItLockOutTheOperatorWhomTheLastOrderSpared`.

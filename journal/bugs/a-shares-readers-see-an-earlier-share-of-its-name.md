@@ -12,7 +12,7 @@ Reports: a review of the documents' caveats. Harm: security. State: fixed.
 
 To demand `admin` of everybody would stop a billing consumer with `read:call/*` for good, as soon as a name was used again while it lagged. Such a grant is for all shares that ever match it. To refuse every deleted share, also one whose name is still free, would keep a consumer of one share from its last commits.
 
-**Second fix.** That still let the next agent read the old share until the new one was created. Now a deleted share is also refused to a token that was issued after the deletion, which the directory's chronicle dates. A token without `iat` counts from when it was shown, and a deletion that the chronicle has forgotten counts as earlier.
+**Second fix.** That still let the next agent read the old share until the new one was created. Now a deleted share is also refused to a token that was issued after the deletion, which the directory's chronicle dates. A token without `iat` counts from when it was shown, and a deletion that the chronicle has forgotten counts as earlier, unless the page itself has a commit of the share from after the issue. A tester read a share with a token from the deletion's own second, since `iat` is rounded down. A token now counts from the end of its second. An issuer that backdates its tokens still widens the gap by that much.
 
 **Cost.** Such a page takes a question to the directory. A consumer of one share that has renewed its token since the deletion needs a grant with a `*`, or `admin`, for its last commits.
 

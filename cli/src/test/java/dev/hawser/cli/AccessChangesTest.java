@@ -139,6 +139,29 @@ class AccessChangesTest {
     }
 
     @Test
+    void norDoesItLockOutTheOperatorWhomTheLastOrderSpared(@TempDir Path folder) throws IOException {
+        operator("revoke", "--all").succeeded();
+        long revokedAt = Instant.now().getEpochSecond();
+        await(() -> Instant.now().getEpochSecond() > revokedAt);
+        Path other = Files.writeString(folder.resolve("token"), security.token("job", Duration.ofHours(1), "admin:*"));
+
+        Ran earlier = hawser(
+                "revoke",
+                "--all",
+                "--issued-before",
+                "2020-01-01T00:00:00Z",
+                "-c",
+                addresses,
+                "--trust",
+                authority,
+                "--token-file",
+                other);
+
+        assertThat(earlier.failed()).contains("nothing was changed");
+        operator("revoke", "--list").succeeded();
+    }
+
+    @Test
     void aSubjectThatIsRevokedAgainBeforeTheRestoreIsNeverServed(@TempDir Path folder) {
         try (TestCluster restored = loseTheSiteAfterRevokingAnn(folder)) {
             addresses = restored.addresses();

@@ -127,9 +127,9 @@ class AccessControlTest {
         SharedCounter boxes = ADMIN.create("freed/7").counter("boxes");
         ADMIN.run(tx -> boxes.add(tx, 1));
         String former = SECURITY.token("former", HOUR, "read:freed/7");
+        // A token's time has whole seconds. The next is likely to be issued within the deletion's.
+        Thread.sleep(2_000 - System.currentTimeMillis() % 1_000);
         ADMIN.delete("freed/7", ADMIN.locate("freed/7").id());
-        // A token's time has whole seconds.
-        Thread.sleep(2_000);
         String next = SECURITY.token("next", HOUR, "write:freed/7");
 
         try (Hawser formerAgent = CLUSTER.builder().token(() -> former).connect();

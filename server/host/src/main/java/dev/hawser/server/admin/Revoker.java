@@ -102,14 +102,16 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
         return copy;
     }
 
-    /** An order against all tokens replaces the last, so it takes over a later time. Only one that revokes nothing is meant to lift it. */
+    /** An order against all tokens replaces the last, so one with an earlier time must not. Only one that revokes nothing is meant to lift it. */
     private static Revocation liftingNothing(Revocation given, Revocations recorded) {
         Revocation later = given.namesAll() && given.issuedThrough() >= 0
-                ? recorded.covering(given.kind(), given.value(), given.issuedThrough())
+                ? recorded.covering(given.kind(), given.value(), given.issuedThrough() + 1)
                 : null;
-        return later == null
-                ? given
-                : new Revocation(given.kind(), given.value(), later.issuedThrough(), given.expiry());
+        Refusal.unless(
+                later == null || later.value().equals(given.value()),
+                "all tokens until a later time are revoked already, except one other than yours, so nothing was changed."
+                        + " Revoke that one with --token, or leave out --issued-before");
+        return later == null ? given : later;
     }
 
     private static boolean isKnownToAll(Directory directory) {

@@ -17,8 +17,8 @@ public interface Credential {
     @Nullable
     Problem withdrawal(Revocations revocations);
 
-    /** Returns when it was issued, or if it does not say so, when it was shown. That is in seconds since 1970. */
-    default long issuedBy() {
+    /** Returns a time of day by which it had surely been issued. */
+    default long issuedByMicros() {
         return 0;
     }
 

@@ -1,7 +1,7 @@
 package dev.hawser.server.gateway.history;
 
+import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
-import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
@@ -26,7 +26,7 @@ record DeletedShares(Exchange exchange, Identity identity) {
                 if (present != null && present.id() > share.id()) {
                     answer.fail(refusalOf(share));
                     return;
-                } else if (present == null || present.id() < share.id()) {
+                } else if ((present == null || present.id() < share.id()) && !showsItAfterTheIssue(share, reply)) {
                     unlisted.add(share);
                 }
             }
@@ -43,9 +43,24 @@ record DeletedShares(Exchange exchange, Identity identity) {
                         .ifPresentOrElse(share -> answer.fail(refusalOf(share)), () -> answer.accept(reply))));
     }
 
+    /** This needs no chronicle, which a busy cluster soon forgets. */
+    private boolean showsItAfterTheIssue(ListedShare share, ToProcess reply) {
+        for (HistoryRecord record :
+                HistoryRecord.readAll(((ToProcess.FeedPage) reply).page().records())) {
+            if (record.timeOfDayMicros() >= identity.credential().issuedByMicros()) {
+                for (HistoryRecord.Changes change = record.changes(); change.advance(); ) {
+                    if (change.share() == share.id()) {
+                        return true;
+                    }
+                }
+            }
+        }
+        return false;
+    }
+
     /** A share that this gateway has not heard of yet has only its creation there. One that the chronicle has forgotten is refused. */
     private boolean hasOutlastedTheIssue(ListedShare share, Chronicle chronicle) {
-        long issuedAtMicros = Micros.ofSeconds(identity.credential().issuedBy());
+        long issuedAtMicros = identity.credential().issuedByMicros();
         return chronicle.events().stream()
                 .filter(event -> event.share() != null && event.share().id() == share.id())
                 .reduce((earlier, later) -> later)

@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param names its subject, and the other names that it gives its bearer
  * @param id empty if the token has none
  * @param issuedAt in seconds since 1970, and 0 if the token does not say
- * @param checkedAt likewise
+ * @param checkedAtMicros the time of day at which it was shown
  */
 public record CheckedToken(
         List<String> names,
         String id,
         String fingerprint,
         long issuedAt,
-        long checkedAt,
+        long checkedAtMicros,
         Instant expiry,
         Supplier<@Nullable Problem> keyWithdrawal)
         implements Credential {
@@ -48,8 +49,9 @@ public record CheckedToken(
     }
 
     @Override
-    public long issuedBy() {
-        return issuedAt == 0 ? checkedAt : Math.min(issuedAt, checkedAt);
+    public long issuedByMicros() {
+        // Its own time is rounded down.
+        return issuedAt == 0 ? checkedAtMicros : Math.min(TimeUnit.SECONDS.toMicros(issuedAt + 1), checkedAtMicros);
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.hawser.server.host.config.Roles;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -64,7 +65,7 @@ public final class TokenClaims {
                 claims.getIssueTime() == null
                         ? 0
                         : claims.getIssueTime().toInstant().getEpochSecond(),
-                Instant.now().getEpochSecond(),
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 expiry,
                 keyWithdrawal);
         Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);

@@ -417,7 +417,7 @@ class JwtAuthenticatorTest {
                 crane.id(),
                 crane.fingerprint(),
                 crane.issuedAt(),
-                crane.checkedAt(),
+                crane.checkedAtMicros(),
                 expiry.minusSeconds(600),
                 crane.keyWithdrawal());
 
