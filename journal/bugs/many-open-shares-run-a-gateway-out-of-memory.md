@@ -10,6 +10,6 @@ Reports: none. Harm: crash. State: fixed.
 
 **Fix.** A held share counts 2.4 KB for itself, and its tail's least arrays while it has any. An empty tail lets go of them.
 
-**Cost.** A share that is written less often than its tail lasts makes new arrays each time. A gateway refuses opens sooner.
+**Cost.** A share that is written less often than its tail lasts makes new arrays each time. A gateway is full sooner, in that story at 41,000 shares.
 
-**Test.** `CountedHeapTest.aGatewayTakesNoMoreThanItCounts`.
+**Test.** `CountedHeapTest.noShapeTakesMoreThanItCountsOnAStoreOrAGateway`.

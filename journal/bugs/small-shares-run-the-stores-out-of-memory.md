@@ -10,6 +10,6 @@ Reports: none. Harm: crash. State: fixed.
 
 **Fix.** Each page is [counted when it is made](../decisions/cluster/counted-pages.md), a share counts 1 KB for itself, and the gap is at most an eighth of the share.
 
-**Cost.** A heap holds fewer tiny shares before it is full. A share that is filled in order copies its last page more often until it has 100 KB.
+**Cost.** A heap holds fewer tiny shares before it is full. A share that is filled in order copies its last page more often until it has 100 KB. On a busy machine that took 0.47 µs for each object, against 0.31. Appends to a large share took as long as before.
 
-**Test.** `CountedHeapTest.aStoreTakesNoMoreThanItCounts`.
+**Test.** `CountedHeapTest.noShapeTakesMoreThanItCountsOnAStoreOrAGateway`.

@@ -305,6 +305,9 @@ public final class ObjectEditor implements Workspace {
             apart.put(Page.key(page, index), Arrays.copyOfRange(object, from, to));
             arrayBytes += bytesOf(keyBytes, to - from);
         }
+        if (length < room && !Page.suits(length, room)) {
+            mergeIfSparse();
+        }
     }
 
     /** Goes to the last page. */
@@ -405,6 +408,7 @@ public final class ObjectEditor implements Workspace {
             drop();
         } else if (Page.isTooLargeFor(page, others)) {
             rebuild(others + others / 8);
+            mergeIfSparse();
         } else {
             own();
             Page.remove(page, index);
@@ -473,6 +477,39 @@ public final class ObjectEditor implements Workspace {
         for (int each = 0; each < count - cut; each++) {
             byHash.move(Page.hash(upper, each), Page.number(page), Page.number(upper));
         }
+    }
+
+    /** Joins the sought page to a neighbour if both have little, as each page costs a header, a bound and a place in the tree. It ends the seek. */
+    private void mergeIfSparse() {
+        int fullBytes = Page.fullBytes(Page.boundBytes(page), 0);
+        if (isFork || tree.size() == 1 || Page.bytesOf(page, 0, Page.count(page)) > fullBytes / 4) {
+            return;
+        }
+        Key bound = Page.bound(page);
+        Key below = bound.length() == 0 ? null : tree.lastIn(new KeyRange(Key.EMPTY, bound));
+        if (below == null || !tryMerge(table().pageFor(below), page, fullBytes / 4 * 3)) {
+            Key above = tree.firstIn(new KeyRange(bound.successor(), KeyRange.ALL.to()));
+            if (above != null) {
+                tryMerge(page, table().pageFor(above), fullBytes / 4 * 3);
+            }
+        }
+    }
+
+    private boolean tryMerge(byte[] lower, byte[] upper, int mostBytes) {
+        int bytes = Page.bytesOf(lower, 0, Page.count(lower)) + Page.bytesOf(upper, 0, Page.count(upper));
+        if (bytes > mostBytes) {
+            return false;
+        }
+        byte[] merged = Page.create(Page.bound(lower), bytes);
+        Page.append(merged, lower, 0, Page.count(lower));
+        Page.append(merged, upper, 0, Page.count(upper));
+        install(merged, lower);
+        for (int each = 0; each < Page.count(upper); each++) {
+            byHash.move(Page.hash(upper, each), Page.number(upper), Page.number(merged));
+        }
+        page = upper;
+        drop();
+        return true;
     }
 
     private byte[] part(Key bound, int from, int to) {

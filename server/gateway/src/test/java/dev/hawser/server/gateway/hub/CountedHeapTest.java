@@ -8,7 +8,9 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.shares.ShareObjects;
-import java.lang.management.ManagementFactory;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,18 +19,16 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
-import javax.management.JMException;
-import javax.management.ObjectName;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** For shares of many shapes and pasts, on a store and on a gateway, compares what the JVM finds alive with what is counted. */
 class CountedHeapTest {
-    private static final int SAMPLE_BYTES = 6 << 20;
+    private static final int SAMPLE_BYTES = 3 << 20;
 
     /** The JVM's own objects come and go meanwhile. */
-    private static final int NOISE_BYTES = 256 << 10;
+    private static final int NOISE_BYTES = 32 << 10;
 
     private enum Order {
         RISING,
@@ -105,38 +105,59 @@ class CountedHeapTest {
         }
     }
 
-    static List<Shape> shapes() {
-        return IntStream.range(0, Integer.getInteger("hawser.seeds", 28))
-                .mapToObj(Shape::of)
-                .toList();
+    /** It has a JVM to itself, with the wide references of ZGC, and a collector that leaves no garbage behind. */
+    @Test
+    void noShapeTakesMoreThanItCountsOnAStoreOrAGateway() throws IOException, InterruptedException {
+        Process child = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx512m",
+                        "-XX:+UseSerialGC",
+                        "-XX:MarkSweepDeadRatio=0",
+                        "-XX:-UseTLAB",
+                        "-XX:-UseCompressedOops",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        CountedHeapTest.class.getName(),
+                        System.getProperty("hawser.seeds", "70"))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(child.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(child.waitFor()).as(output).isZero();
     }
 
-    @ParameterizedTest
-    @MethodSource("shapes")
-    void aStoreTakesNoMoreThanItCounts(Shape shape) throws JMException {
-        List<Key> keys = shape.keys();
-
-        check(
-                shape,
-                () -> shape.fill(ShareObjects.withLargePages(), keys),
-                share -> ShareObjects.OWN_BYTES + share.heldBytes());
-    }
-
-    @ParameterizedTest
-    @MethodSource("shapes")
     @SuppressWarnings("NullAway") // Nothing here asks how the group is.
-    void aGatewayTakesNoMoreThanItCounts(Shape shape) throws JMException {
-        List<Key> keys = shape.keys();
+    public static void main(String[] arguments) {
         var progress = new GroupProgress(1, null);
         var steps = new RecentSteps(0);
+        for (int seed = 0; seed < Integer.parseInt(arguments[0]); seed++) {
+            Shape shape = Shape.of(seed);
+            List<Key> keys = shape.keys();
+            check(
+                    "a store",
+                    shape,
+                    () -> shape.fill(ShareObjects.withLargePages(), keys),
+                    share -> ShareObjects.OWN_BYTES + share.heldBytes());
+            check(
+                    "a gateway",
+                    shape,
+                    () -> {
+                        ShareObjects objects = shape.fill(new ShareObjects(), keys);
+                        return writtenOnce(shape.seed % 3 == 0 ? copyOf(objects) : objects, progress, steps);
+                    },
+                    share -> share.baseBytes() + share.entryBytes());
+        }
+    }
 
-        check(
-                shape,
-                () -> {
-                    ShareObjects objects = shape.fill(new ShareObjects(), keys);
-                    return writtenOnce(shape.seed % 3 == 0 ? copyOf(objects) : objects, progress, steps);
-                },
-                share -> share.baseBytes() + share.entryBytes());
+    @ParameterizedTest
+    @EnumSource(Order.class)
+    void objectsThatHaveShrunkCountLittleMoreThanIfTheyHadAlwaysBeenSmall(Order order) {
+        var shape = new Shape(1, 5000, 230, 2000, order, Edit.SHRINK_ALL);
+
+        for (ShareObjects empty : List.of(new ShareObjects(), ShareObjects.withLargePages())) {
+            ShareObjects share = shape.fill(empty, shape.keys());
+            assertThat(share.heldBytes()).isLessThan(share.leastBytes() / 10 * 14);
+        }
     }
 
     private static ShareObjects copyOf(ShareObjects objects) {
@@ -158,7 +179,7 @@ class CountedHeapTest {
         return share;
     }
 
-    private static <T> void check(Shape shape, Supplier<T> maker, ToLongFunction<T> counter) throws JMException {
+    private static <T> void check(String role, Shape shape, Supplier<T> maker, ToLongFunction<T> counter) {
         long writtenBytes = 2000 + (long) shape.count * (100 + shape.keyBytes + shape.objectBytes);
         List<T> shares = new ArrayList<>();
         // The first one loads the classes.
@@ -170,19 +191,14 @@ class CountedHeapTest {
         long measured = liveBytes() - before;
         long counted = shares.stream().mapToLong(counter).sum();
 
-        assertThat(measured).as("measured").isLessThanOrEqualTo(counted + NOISE_BYTES);
-        assertThat(counted).as("counted").isLessThanOrEqualTo(3 * measured + 3L * NOISE_BYTES);
+        assertThat(measured).as("measured on %s for %s", role, shape).isLessThanOrEqualTo(counted + NOISE_BYTES);
+        assertThat(counted)
+                .as("counted on %s for %s", role, shape)
+                .isLessThanOrEqualTo(3 * measured + 3L * NOISE_BYTES);
     }
 
-    /** The last line of the histogram ends with the size of all objects that a full collection has left. */
-    private static long liveBytes() throws JMException {
-        String histogram = ((String) ManagementFactory.getPlatformMBeanServer()
-                        .invoke(
-                                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                                "gcClassHistogram",
-                                new Object[] {new String[0]},
-                                new String[] {String[].class.getName()}))
-                .strip();
-        return Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1));
+    private static long liveBytes() {
+        System.gc();
+        return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
     }
 }
