@@ -1,3 +1,6 @@
+from typing import Any
+
+
 class HawserError(Exception):
     """A failure that Hawser reports."""
 
@@ -24,6 +27,14 @@ class OutcomeUnknown(HawserError):
     def __init__(self, id: str, state: str = "may have committed. Resolve it.") -> None:
         super().__init__(f"Transaction {id} {state}")
         self.id = id
+
+
+class CommittedNotInView(OutcomeUnknown):
+    """The transaction has committed, and its body gave this result, but the copy does not have it yet."""
+
+    def __init__(self, id: str, result: Any = None) -> None:
+        super().__init__(id, "has committed, but the copy does not have it yet. Do not run it again.")
+        self.result = result
 
 
 class KeyOccupied(HawserError):

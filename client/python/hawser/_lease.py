@@ -5,7 +5,7 @@ import time
 from typing import TYPE_CHECKING, Any
 
 from ._collections import Map
-from ._errors import Aborted, HawserError, OutcomeUnknown
+from ._errors import Aborted, CommittedNotInView, HawserError, OutcomeUnknown
 from ._snapshot import Transaction, address
 from ._values import Key
 
@@ -46,6 +46,8 @@ class Lease:
             self._may_be_held = True
             try:
                 self._hawser.transact(lambda tx: self._map._store(tx, "acquire", self._key, value, **terms))
+                return True
+            except CommittedNotInView:
                 return True
             except OutcomeUnknown as unknown:
                 self._unknown_acquires.append(unknown.id)

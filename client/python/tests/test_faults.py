@@ -160,6 +160,67 @@ class FaultsTest(unittest.TestCase):
             if isinstance(raised.exception, OutcomeUnknown) and hawser.resolve(raised.exception.id):
                 break
 
+    def test_a_body_that_outlasts_its_deadline_gets_its_result(self) -> None:
+        self.direct.transact(lambda tx: self.jobs.append(tx, "lift"))
+
+        def take_slowly(tx: Transaction) -> Any:
+            time.sleep(0.3)
+            return self.jobs.poll(tx)
+
+        def late(lines: Iterable[bytes]) -> Iterator[bytes]:
+            for line in lines:
+                time.sleep(0.5 if is_late.is_set() and line.startswith(b"data") else 0)
+                yield line
+
+        def rule(request: Request) -> Reply:
+            reply = self.proxy.pass_on(request)
+            return reply._replace(pieces=late(reply.pieces)) if request.name == "watch" else reply
+
+        is_late, self.proxy.rule = threading.Event(), rule
+        hawser = self.connect()
+        is_late.set()
+        with mock.patch.object(hawser, "_commit", lambda request, id, turn, *ends: Hawser._commit(
+                hawser, request, id, turn, *2 * [time.monotonic() + PATIENCE])):
+            self.assertEqual(hawser.transact(take_slowly, deadline=0.1), "lift")
+
+    def test_a_commit_that_the_copy_lacks_gives_its_result_with_the_error(self) -> None:
+        self.direct.transact(lambda tx: self.jobs.append(tx, "lift"))
+        hawser = self.connect()
+        self.proxy.rule = lambda request: page(502) if request.name == "watch" else self.proxy.pass_on(request)
+        self.proxy.cut_streams()
+        await_that(lambda: hawser.snapshot().silence > 2)
+        latest = hawser.snapshot()
+        with mock.patch.object(hawser._live, "wait", lambda condition, until: condition(latest) and latest):
+            with self.assertRaises(OutcomeUnknown) as raised:
+                hawser.transact(self.jobs.poll)
+            self.assertEqual(getattr(raised.exception, "result"), "lift")
+            self.assertTrue(hawser.lease(self.slots, "A").try_acquire("mine"))
+
+    def test_another_cluster_ends_the_connection_though_an_address_is_gone(self) -> None:
+        gone = self.new_proxy()
+        hawser = self.connect(f"{self.proxy.address},{gone.address}")
+        gone.rule, self.proxy.gateway = lambda request: None, OTHER_CLUSTER
+        gone.cut_streams()
+        self.proxy.cut_streams()
+        self.assertRaisesRegex(Refused, "not the cluster", hawser.wait_for, lambda now: False, PATIENCE)
+
+    def test_a_fixed_token_that_is_refused_ends_the_connection(self) -> None:
+        hawser = self.connect(token="fixed", tls=NoTls(ssl.PROTOCOL_TLS_CLIENT))
+
+        def rule(request: Request) -> Reply:
+            own = page(401, {"error": "Expired JWT"})
+            own.headers["Hawser-Request"] = request.headers["Hawser-Request"]
+            return own
+
+        self.proxy.rule = rule
+        self.proxy.cut_streams()
+        self.assertRaisesRegex(Refused, "Expired", hawser.wait_for, lambda now: False, PATIENCE)
+
+    def test_a_body_that_a_proxy_finds_too_large_is_sent_once(self) -> None:
+        hawser, left = self.connect(), self.fail_first("commit", page(413), page(413))
+        self.assertRaisesRegex(Refused, "413", self.put, hawser, "A")
+        self.assertEqual(len(left), 1)
+
     def test_a_poll_is_a_checked_read(self) -> None:
         hawser = self.connect()
 

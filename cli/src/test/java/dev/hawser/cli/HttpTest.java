@@ -127,6 +127,23 @@ class HttpTest {
     }
 
     @Test
+    void noOtherRequestIsToldOfAnOutageWithTheStatus200() throws IOException {
+        try (var cluster = TestCluster.start(ClusterPlan.servers(3))) {
+            cluster.crashServer(2);
+            cluster.crashServer(3);
+            try (var caller = new Socket()) {
+                caller.connect(Addresses.resolve(cluster.address(1)));
+                String create = "POST /v1/shares HTTP/1.1\r\nAccept: text/event-stream\r\nContent-Length: 16\r\n"
+                        + "Connection: close\r\n\r\n{\"share\":\"yard\"}";
+                caller.getOutputStream().write(create.getBytes(StandardCharsets.UTF_8));
+
+                assertThat(new String(caller.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                        .startsWith("HTTP/1.1 50");
+            }
+        }
+    }
+
+    @Test
     void aDeleteThatHasGivenUpSparesAShareThatHasBeenCreatedSince() throws IOException {
         try (var cluster = TestCluster.start(ClusterPlan.servers(1));
                 var deleter = new Socket()) {

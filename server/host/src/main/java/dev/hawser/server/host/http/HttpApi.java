@@ -164,7 +164,8 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                     boolean isAdmitted =
                             hawser.connected().isDone() && !hawser.connected().isCompletedExceptionally();
                     Answer own = failure == null ? answer : isAdmitted ? Answer.ofFailure(failure) : refusal(failure);
-                    if (head.wantsOnlyEvents() && (own.status() == 429 || own.status() >= 500)) {
+                    boolean isStream = route.equals("GET /v1/watch") || route.equals("GET /v1/feed");
+                    if (isStream && head.wantsOnlyEvents() && (own.status() == 429 || own.status() >= 500)) {
                         // A browser's EventSource tries again after a stream has ended, and never after another status.
                         caller.beginEvents(null);
                         caller.endEvents(own);
