@@ -80,6 +80,7 @@ The TypeScript client.
 | [shapes-and-two-rules-in-typescript](decisions/typescript/shapes-and-two-rules-in-typescript.md) | Why does TypeScript need a shape to write a record, and how does a spread stay the record that was read? | current |
 | [typescript-client](decisions/typescript/typescript-client.md) | What changes when the client runs in a browser? | partly replaced |
 | [unknown-fields-in-typescript](decisions/typescript/unknown-fields-in-typescript.md) | How does a client without types keep fields that it does not know? | replaced |
+| [what-a-missing-field-means-in-typescript](decisions/typescript/what-a-missing-field-means-in-typescript.md) | What does a missing field mean, and what may another entry lend to a value? | current |
 
 ### replication
 
@@ -283,6 +284,7 @@ The checks and benchmarks.
 | [crowd](decisions/verify/crowd.md) | How can the port run on a thousand machines, of which some go missing, and which JVMs suit one core? | current |
 | [peers](decisions/verify/peers.md) | How fast are PostgreSQL and Valkey when an expert sets them up, and why did we think that we were ahead? | current |
 | [roofline](decisions/verify/roofline/README.md) | What do a commit and its fan-out cost in a prototype that does nothing else? | current |
+| [the-drivers-loops](decisions/verify/the-drivers-loops.md) | Why did the p99 of `schedule` rise in 0.6.0? | current |
 
 ### build
 

@@ -116,7 +116,7 @@ final class AddedFields {
         return new MappingException(
                 ("Cannot share %s.%s, because it is @Added and has a default of its own, which servers and other programs cannot know."
                                 + " If no program without the field is left, remove @Added and keep the default: stored objects are then read as before."
-                                + " Otherwise leave the field zero, false, empty or null, and give the default from a method such as %2$sOrDefault().")
+                                + " Otherwise leave the field null, an empty collection, or a primitive's zero or false, and give the default from a method such as %2$sOrDefault().")
                         .formatted(shape.type().getSimpleName(), component.name()));
     }
 }
