@@ -1,6 +1,6 @@
 # A reader of all shares changed gateways, and its view stood still for 37 s
 
-Reports: none. Harm: hang. State: open, without a test.
+Reports: none. Harm: hang. State: partly fixed.
 
 **Found by** a run of full `peak` on 46 machines. Its leader froze in the 20th second, but that was not the cause.
 
@@ -21,10 +21,12 @@ A third had one of 42 s. Reading the code showed three more ways there, and all 
 - The next gateway counted only the shares that it had copied so far. So it told the process that it was no longer dear to move, and could refer it to a third. It now expects the others to be as large.
 - [Copies were slow.](../decisions/gateway/fast-copies.md) They now take under half of the time on a starved machine.
 
+While shares waited for their copies, their entries also kept whole pieces of the feed alive, which nothing counted. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies. Such an entry is now copied out of its feed, and counts with its objects.
+
 **Cost.** Such a process leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60.
 
-**What is left.** If its gateway is really lost, the view still stands until the next has copied everything. And while shares wait for their copies, their entries keep whole pieces of the feed alive, which nothing counts. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies.
+**What is left.** If its gateway is really lost, the view still stands until the next has copied everything. The cure is to [serve the process from the feed's tail](../decisions/gateway/fast-copies.md#options) meanwhile, which has not been tried.
 
-**For users.** If a process with several hundred MB of shares loses its gateway for good, and the next gateway lacks those shares, its view stands still until that has copied them, which took 4 s for 165 MB on a starved machine.
+**For users.** If a process with several hundred MB of shares loses its gateway for good, and the next gateway lacks those shares, its view stands still until that has copied them, which took 4 s for 165 MB on a starved machine. For 700 MB under full load it took 37 to 94 s before copies were made faster, and has not been timed since.
 
-**Test.** For what is mended, `ReaderOfLargeSharesTest`, `CopiesTest`, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and their twins in `routes.test.ts`.
+**Test.** `ReaderOfLargeSharesTest.itsViewGoesOnWhileTheNextGatewayCopiesWhatItHasAlready` is expected to fail. For what is mended, the rest of that class, `CountedHeapTest`, `CopiesTest`, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and their twins in `routes.test.ts`.

@@ -12,8 +12,10 @@ import dev.hawser.simulation.cluster.Wiretap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader has two gateways to choose from, and the one that it is not with would take for ever to copy its shares. */
 class ReaderOfLargeSharesTest {
@@ -37,16 +39,37 @@ class ReaderOfLargeSharesTest {
         var reader = new Writer(story, story.shares, gateways.subList(0, 2));
         story.passMillis(3_000);
         SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
-        story.cluster
-                .meshes()
-                .tap((from, to, parcel) -> to.server() == present.id()
-                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToHub.CopyChunk.class::isInstance));
+        holdBackCopiesButFor(present);
 
         present.process().pause(Micros.ofMillis(stallMillis));
         story.passMillis(stallMillis + 1_500);
 
         assertThat(reader.client.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
         assertThat(sessionsAt(present)).isOne();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-reader-of-all-shares-stands-still.md",
+            withExceptions = AssertionError.class)
+    void itsViewGoesOnWhileTheNextGatewayCopiesWhatItHasAlready() {
+        story.passMillis(65_000);
+        var reader = new Writer(story, story.shares, gateways.subList(0, 2));
+        story.passMillis(3_000);
+        SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
+        holdBackCopiesButFor(present);
+
+        present.kill();
+        story.passMillis(5_000);
+
+        assertThat(reader.client.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
+    }
+
+    private void holdBackCopiesButFor(SimulatedServer gateway) {
+        story.cluster
+                .meshes()
+                .tap((from, to, parcel) -> to.server() == gateway.id()
+                        || Wiretap.unpack(to, parcel).stream().noneMatch(ToHub.CopyChunk.class::isInstance));
     }
 
     private int sessionsAt(SimulatedServer gateway) {

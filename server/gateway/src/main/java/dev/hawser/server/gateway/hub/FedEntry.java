@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.hub;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
+import java.util.Arrays;
 
 /**
  * A log entry as it came in a feed.
@@ -16,6 +17,13 @@ record FedEntry(long index, LogEntry entry, Slice encoded) implements Comparable
         int start = in.position();
         LogEntry entry = LogEntry.read(in);
         return new FedEntry(index, entry, new Slice(entries.array(), start, in.position() - start));
+    }
+
+    /** Returns one that does not keep the rest of its feed alive. */
+    FedEntry detached() {
+        Slice own =
+                Slice.of(Arrays.copyOfRange(encoded.array(), encoded.offset(), encoded.offset() + encoded.length()));
+        return new FedEntry(index, LogEntry.read(own.reader()), own);
     }
 
     long time() {

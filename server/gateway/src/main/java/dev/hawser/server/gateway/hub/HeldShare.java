@@ -41,6 +41,9 @@ final class HeldShare {
     /** What it takes without objects and entries: itself, its tap, its window, its frozen base, and its places in the hub's tables. */
     private static final int OWN_BYTES = ShareObjects.OWN_BYTES + 1400;
 
+    /** An entry that waits for the copy is six objects. */
+    private static final int BYTES_PER_EARLY_ENTRY = 224;
+
     private final RecentSteps.@Nullable Chain chain;
     private ShareTap tap;
     private long firstIndex;
@@ -199,8 +202,8 @@ final class HeldShare {
     /** Takes an entry that the closed time has passed. They come in the order of the share's log. */
     private void add(FedEntry fed) {
         if (objects == null || resuming) {
-            early.add(fed);
-            earlyBytes += fed.encoded().length();
+            early.add(fed.detached());
+            earlyBytes += BYTES_PER_EARLY_ENTRY + fed.encoded().length();
         } else if (fed.index() > copyIndex) {
             addAfterCopy(objects, fed);
         } else if (base == null) {

@@ -3,15 +3,19 @@ package dev.hawser.server.gateway.hub;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.LogEntry;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.shares.ShareObjects;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +150,11 @@ class CountedHeapTest {
                         return writtenOnce(shape.seed % 3 == 0 ? copyOf(objects) : objects, progress, steps);
                     },
                     share -> share.baseBytes() + share.entryBytes());
+            check(
+                    "a gateway that awaits its copy",
+                    shape,
+                    () -> awaitingItsCopy(shape, progress, steps),
+                    share -> share.baseBytes() + share.entryBytes());
         }
     }
 
@@ -166,11 +175,28 @@ class CountedHeapTest {
         return copy;
     }
 
-    private static HeldShare writtenOnce(ShareObjects objects, GroupProgress progress, RecentSteps steps) {
+    private static HeldShare held(GroupProgress progress, RecentSteps steps) {
         var tap = new ShareTap(1, progress, 0);
         tap.hold();
         tap.askForObjects();
-        var share = new HeldShare(tap, 0, steps);
+        return new HeldShare(tap, 0, steps);
+    }
+
+    /** Each entry comes in a feed that has others too. */
+    private static HeldShare awaitingItsCopy(Shape shape, GroupProgress progress, RecentSteps steps) {
+        HeldShare share = held(progress, steps);
+        for (int time = 1; time <= shape.count; time++) {
+            var out = new ByteWriter();
+            new LogEntry(time, new TxId(0, 1, time), Slice.of(new byte[shape.objectBytes])).write(out);
+            Slice feed = Slice.of(Arrays.copyOf(out.toArray(), out.size() + 2000));
+            share.take(FedEntry.read(time, feed, feed.reader()));
+            share.close(time);
+        }
+        return share;
+    }
+
+    private static HeldShare writtenOnce(ShareObjects objects, GroupProgress progress, RecentSteps steps) {
+        HeldShare share = held(progress, steps);
         long time = objects.lastWrite();
         share.loaded(objects, new TreeMap<>(Map.of(KeyRange.ALL.from(), 0L)), time);
         share.publish(time);
