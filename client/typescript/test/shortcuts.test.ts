@@ -323,29 +323,60 @@ describe('a turn on a hot key', () => {
   });
 });
 
-test("the share's other keys keep off the shortcut for as long as their turns wait long", async () => {
-  const { hawser, gateway, leader, shares, time, rewriteSlot } = await hotYard({}, { berthGroup: 1 });
-  const slots = shares[0]!.map<string>('slots');
-  async function editByATurn(way: ScriptedServer, waitMs: number) {
-    const [key, next] = [`entry${time()}`, time() + 1];
-    const call = hawser.tryTransact((tx) => slots.put(tx, key, `${slots.get(tx, key)}!`));
-    await pass(0);
-    await gateway.say(wire.lostOn(gateway.take('submit'), YARD, putSlot(key, '').key));
-    const grant = grantBy(way);
-    await pass(waitMs);
-    await way.say(grant);
-    await way.say(wire.committed(way.take('submit'), next));
-    await gateway.say(end(next));
-    expect(await call).toMatchObject({ status: 'committed' });
+describe("the other keys of a hot key's share", () => {
+  async function editedYard(berthGroup: number) {
+    const yard = await hotYard({}, { berthGroup });
+    const { hawser, gateway, shares, time } = yard;
+    const slots = shares[0]!.map<string>('slots');
+    /** Starts an edit, and returns it with the denial of its first attempt. */
+    async function startEdit(key: string) {
+      const call = hawser.tryTransact((tx) => slots.put(tx, key, `${slots.get(tx, key)}!`));
+      await pass(0);
+      return { call, denial: wire.lostOn(gateway.take('submit'), YARD, putSlot(key, '').key) };
+    }
+    async function editByATurn(way: ScriptedServer, waitMs: number) {
+      const next = time() + 1;
+      const { call, denial } = await startEdit(`entry${next}`);
+      await gateway.say(denial);
+      const grant = grantBy(way);
+      await pass(waitMs);
+      await way.say(grant);
+      await way.say(wire.committed(way.take('submit'), next));
+      await gateway.say(end(next));
+      expect(await call).toMatchObject({ status: 'committed' });
+    }
+    return { ...yard, startEdit, editByATurn };
   }
 
-  await editByATurn(leader, 5);
-  await editByATurn(leader, 150);
-  await editByATurn(gateway, 150);
-  await rewriteSlot();
-  leader.take('askTurn');
-  await editByATurn(gateway, 5);
-  await editByATurn(leader, 5);
+  test('keep off the shortcut until their turns have been quick for some seconds', async () => {
+    const { gateway, leader, time, rewriteSlot, editByATurn } = await editedYard(1);
+
+    await editByATurn(leader, 5);
+    await editByATurn(leader, 150);
+    await editByATurn(gateway, 150);
+    await editByATurn(gateway, 5);
+    await editByATurn(gateway, 5);
+    await rewriteSlot();
+    leader.take('askTurn');
+    for (let step = 0; step < 10; step++) {
+      await pass(500);
+      await gateway.say(end(time() + 1));
+    }
+    await editByATurn(leader, 5);
+  });
+
+  test.each([
+    [5, 'submit'],
+    [150, 'askTurn'],
+  ] as const)('follow a loss, if the last turn came after %i ms, with a %s', async (waitMs, next) => {
+    const { gateway, time, startEdit, editByATurn } = await editedYard(2);
+    await editByATurn(gateway, waitMs);
+    const { denial } = await startEdit('other');
+
+    await gateway.say(end(time() + 1), denial);
+
+    expect(gateway.takeAll(next)).toHaveLength(1);
+  });
 });
 
 describe('the view', () => {

@@ -19,6 +19,8 @@ const NEW_LEADER_MS = 1000;
 const REST_MS = 2000;
 /** A turn on another key of a hot share that waits so long shows that those keys queue too. */
 const CROWDED_MS = 100;
+/** They keep off the shortcut for so long after that. If one quick turn brought them back, they would fill the lane again. */
+const CROWDED_FOR_MS = 5000;
 
 /**
  * Where a process that contends for a hot object may open further connections, to the servers of the object's replicas:
@@ -60,7 +62,8 @@ export class Shortcuts implements Surroundings {
   readonly #groupOf = new Map<number, number>();
   readonly #earlyGrants = new Map<TransactionId, Incoming<'turnGrantedAt'>>();
   /** Whether the last turn on another key of a hot share had to wait long. */
-  #areOtherKeysCrowded = false;
+  #didLastTurnWaitLong = false;
+  #crowdedUntilMs = -Infinity;
   /** Whether the followers send each step, and have not been told where to stop. */
   #followersAwaitEnd = false;
   #leaderIsNewUntilMs = -Infinity;
@@ -92,8 +95,18 @@ export class Shortcuts implements Surroundings {
 
   /** Hears how long a turn that was mainly about the key has been waited for. */
   onWaited(key: ShareKey, ms: number): void {
-    if (this.hotKeys.gatewayOf(key) !== undefined) return;
-    if (this.hotKeys.all.some(({ share }) => share === key.share)) this.#areOtherKeysCrowded = ms > CROWDED_MS;
+    if (this.hotKeys.gatewayOf(key) !== undefined || !this.#hasHotKey(key.share)) return;
+    this.#didLastTurnWaitLong = ms > CROWDED_MS;
+    if (this.#didLastTurnWaitLong) this.#crowdedUntilMs = performance.now() + CROWDED_FOR_MS;
+  }
+
+  /** Tells whether the share has a hot key, and its other keys seem to have queues right now. */
+  isQueueing(share: number): boolean {
+    return this.#didLastTurnWaitLong && this.#hasHotKey(share);
+  }
+
+  #hasHotKey(share: number): boolean {
+    return this.hotKeys.all.some((hint) => hint.share === share);
   }
 
   /** Has the followers send each commit as soon as they know of it, since one of the next few will be the one that the turn waits for. */
@@ -175,7 +188,7 @@ export class Shortcuts implements Surroundings {
     if (own === undefined && !this.intake.openShares.every((share) => shortcut?.shares.includes(share)))
       return undefined;
     // Nor do they while they queue. Every edit then takes a turn, and the frames of all those would fill the leader's lane and keep the queue.
-    if (own === undefined && this.#areOtherKeysCrowded) return undefined;
+    if (own === undefined && performance.now() < this.#crowdedUntilMs) return undefined;
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 

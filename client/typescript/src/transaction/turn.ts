@@ -93,10 +93,12 @@ export class Turn {
 
   /**
    * Tells whether a loser should simply run again, as the view has moved on. That holds nobody off, however its process stalls, and costs
-   * the leader a fraction of a turn. A quick call does it once, since chance and not age decides among such reruns.
+   * the leader a fraction of a turn. A quick call does it once, since chance and not age decides among such reruns. Where turns queue,
+   * their tickets would hold it off.
    */
   triesWithout(lost: Attempt, runMs: number): boolean {
     if (this.#hasTriedWithout || this.#claims.length > 0 || this.calls.views.latest.time <= lost.snapshot) return false;
+    if (lost.parts.some(({ share }) => this.calls.shortcuts.isQueueing(share))) return false;
     this.#measure(runMs);
     return (this.#hasTriedWithout = this.#bodyMs + this.#wayMs <= QUICK_LEASE_MS);
   }

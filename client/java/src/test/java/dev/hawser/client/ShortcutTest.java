@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The yard's slot is hot, and the client has a shortcut to its leader. */
 class ShortcutTest extends ClientStory {
@@ -485,17 +487,36 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void theSharesOtherKeysKeepOffTheShortcutForAsLongAsTheirTurnsWaitLong() {
+    void theSharesOtherKeysKeepOffTheShortcutUntilTheirTurnsHaveBeenQuickForSomeSeconds() {
         gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
         loop.passMillis(300);
 
         editByATurn(leader, 5);
         editByATurn(leader, 150);
         editByATurn(gateway, 150);
+        editByATurn(gateway, 5);
+        editByATurn(gateway, 5);
         rewriteSlot("!");
         askedOf(leader);
-        editByATurn(gateway, 5);
+        gateway.keepsViewFresh = true;
+        loop.passMillis(5_000);
         editByATurn(leader, 5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, true", "150, false"})
+    void aLoserTriesAgainWithoutATurnOnlyIfTheLastTurnInItsShareCameQuickly(long waitMillis, boolean triesAgain) {
+        editByATurn(gateway, waitMillis);
+        var unused = client.runAsync(tx -> write(tx, "yard", "other", read(tx, "yard", "other") + "!"));
+        Attempt lost = submitted();
+
+        gateway.send(
+                end(client.snapshot().time() + 1),
+                new ToProcess.Denied(
+                        lost.id(), lost.number(), 7, new Denial(Denial.Reason.CONFLICT, YARD, Key.of("other"))));
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).hasSize(triesAgain ? 1 : 0);
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).hasSize(triesAgain ? 0 : 1);
     }
 
     /** Loses on a key that is not hot, and waits so long for a turn, which it must ask for by this way. */

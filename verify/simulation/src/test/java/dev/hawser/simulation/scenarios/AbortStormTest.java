@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A quarter of the port's hot berth, whose stores pay for their work. Once its entries queue, every edit needs a turn. If those turns
@@ -28,7 +29,6 @@ class AbortStormTest {
     private static final int ENTRIES = 64;
     private static final double EDITS_PER_MILLI = 0.48;
     private static final double HEADERS_PER_MILLI = 0.08;
-    private static final Work WORK = new Work(30_000, 300);
 
     /** A call that fails, or never ends, takes for ever. */
     private static final class Call {
@@ -47,24 +47,41 @@ class AbortStormTest {
 
     @Test
     void aHotShareThatHasQueuedForASlowLeaderIsSoonCalmAgainAndFailsNoCall() {
+        assertCalmAfterASlowSpell(new Work(30_000, 300), 6, 4, 5);
+    }
+
+    /** Its lane cannot carry the turns of a short queue either, so they must not come back to it before that has gone. */
+    @Test
+    void soIsOneWhoseLeaderHasHalfAsMuchToSpare() {
+        assertCalmAfterASlowSpell(new Work(60_000, 600), 3, 2, 8);
+    }
+
+    /** The calm load still fits, but the header's queue then waits behind the entries' and does not drain. */
+    @Test
+    @ExpectedToFail("journal/bugs/the-abort-storm.md")
+    void andOneWhoseLeaderHasStillLess() {
+        assertCalmAfterASlowSpell(new Work(60_000, 850), 3, 4, 8);
+    }
+
+    private void assertCalmAfterASlowSpell(Work work, int timesAsSlow, int slowSeconds, int secondsToDrain) {
         gateways.forEach(SimulatedServer::start);
         story.cluster.awaitReady();
         var crowd = new Writers(story, WRITERS, gateways);
         story.cluster.network().setWeather(Weather.calm(1_500));
-        story.cluster.stores().forEach(store -> store.process().setWork(WORK));
+        story.cluster.stores().forEach(store -> store.process().setWork(work));
         offer(crowd, 2);
         List<Call> calm = offer(crowd, 1);
 
         SimulatedProcess leader = story.leaderOf("share0").process();
-        leader.setWork(WORK.times(6));
-        List<Call> slow = offer(crowd, 4);
-        leader.setWork(WORK);
-        List<Call> draining = offer(crowd, 5);
+        leader.setWork(work.times(timesAsSlow));
+        List<Call> slow = offer(crowd, slowSeconds);
+        leader.setWork(work);
+        List<Call> draining = offer(crowd, secondsToDrain);
         List<Call> later = offer(crowd, 1);
         story.passMillis(1_000);
 
         assertThat(millisAt(calm, 50)).isLessThan(20);
-        assertThat(millisAt(slow, 50)).isGreaterThan(1_000);
+        assertThat(millisAt(slow, 50)).isGreaterThan(500);
         assertThat(millisAt(later, 50)).isLessThan(20);
         assertThat(List.of(slow, draining, later))
                 .allSatisfy(calls -> assertThat(millisAt(calls, 100)).isLessThan(10_000));
