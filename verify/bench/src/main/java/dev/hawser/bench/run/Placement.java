@@ -110,8 +110,9 @@ public record Placement(
     /** Returns the ids of the servers that a fault strikes. */
     public List<Integer> victimsOf(Plan.Fault fault) {
         return switch (fault) {
-            case FREEZE_SERVER, KILL_SERVER, STUTTER_LEADER, STUTTER_SPELL ->
-                hotReplicas().subList(0, 1);
+            case FREEZE_SERVER, KILL_SERVER, STUTTER_LEADER -> hotReplicas().subList(0, 1);
+            // If only the leader stuttered, the lead could leave it before any queue had formed.
+            case STUTTER_SPELL -> hotReplicas();
             case FREEZE_FOLLOWER, EMPTY_FOLLOWER, STUTTER_FOLLOWER ->
                 firstOf(hotReplicas().stream().skip(1), fault, "several replicas");
             case FREEZE_GATEWAY, STUTTER_GATEWAY ->

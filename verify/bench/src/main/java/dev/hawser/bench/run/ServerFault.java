@@ -61,9 +61,9 @@ final class ServerFault {
             case STUTTER_LEADER, STUTTER_SPELL, STUTTER_FOLLOWER, STUTTER_GATEWAY -> {
                 List<Long> pids = servers.all().isEmpty()
                         ? List.of()
-                        : List.of(servers.withIds(placement.get().victimsOf(fault))
-                                .get(0)
-                                .pid());
+                        : servers.withIds(placement.get().victimsOf(fault)).stream()
+                                .map(ServerProcess::pid)
+                                .toList();
                 new Faults(timetable, drivers, measurements, audience).stutter(fault, pids);
             }
             case RESTART_SERVERS -> {

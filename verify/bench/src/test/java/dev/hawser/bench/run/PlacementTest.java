@@ -36,7 +36,7 @@ class PlacementTest {
         var placement = withHotGroup(2, Map.of(1, List.of(1, 2, 3), 2, List.of(5, 6, 4)));
 
         assertThat(placement.victimsOf(Fault.STUTTER_LEADER)).containsExactly(5);
-        assertThat(placement.victimsOf(Fault.STUTTER_SPELL)).containsExactly(5);
+        assertThat(placement.victimsOf(Fault.STUTTER_SPELL)).containsExactly(5, 6, 4);
         assertThat(placement.victimsOf(Fault.STUTTER_FOLLOWER)).containsExactly(6);
         assertThatThrownBy(() -> placement.victimsOf(Fault.STUTTER_GATEWAY)).hasMessageContaining("only a gateway");
     }
