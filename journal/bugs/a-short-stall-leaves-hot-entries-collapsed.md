@@ -11,8 +11,10 @@ Reports: none. Harm: broken promise. State: fixed.
 1. Once tickets stand on most entries, every edit needs a turn. All those turns went by the header's shortcut, so the leader's own lane made their frames. That filled the leader's core, a turn took twelve times as long, and the tickets stayed.
 2. A process with a backlog and some losses lowered the delay that it allows from 120 ms towards 15. The delay was not its doing, and did not fall. So its rate fell, and its window followed its rate down.
 
-**Fix.** In both clients, the other keys of a hot share keep off the shortcut for as long as the process's last turn on one of them waited over 100 ms. The rule that lowered the allowed delay is deleted.
+**Fix.** In both clients, the other keys of a hot share keep off the shortcut for 5 s after a turn on one of them has waited over 100 ms. While the last such turn waited so long, a loser also skips its second try, which the tickets would hold off. The rule that lowered the allowed delay is deleted.
 
-**Cost.** Calm turns keep their shortcut. A turn in a queue takes two more hops, and its frame is made by its gateway. The deleted rule had once gained an eighth in an overload on four busy cores ([8,000 commits a second for 7,000](../decisions/client/a-burst-only-waits.md#is-the-window-a-limit)), and nothing on 32.
+A first form sent only the next turn by the gateway. That ended the tester's storm, but the simulation then showed [a milder one](../decisions/client/what-a-queued-turn-costs.md#options) that lasted.
 
-**Test.** `AbortStormTest` gives the simulated stores a cost for their work, and slows the leader for four seconds. With 0.6.0's clients the entries never drain, with three seeds of three. The rule itself is in `ShortcutTest.theSharesOtherKeysKeepOffTheShortcut…` and its twin in `shortcuts.test.ts`.
+**Cost.** Calm turns keep their shortcut. A turn in a queue, or soon after one, takes two more hops. The deleted rule had once gained an eighth in an overload on four busy cores ([8,000 commits a second for 7,000](../decisions/client/a-burst-only-waits.md#is-the-window-a-limit)), and nothing on 32.
+
+**Test.** `AbortStormTest` gives the simulated stores a cost for their work, and slows the leader for four seconds. With 0.6.0's clients the entries never drain, with three seeds of three, and its second story fails with the first form of the fix. The rules themselves are in `ShortcutTest.theSharesOtherKeysKeepOffTheShortcut…` and `aLoserTriesAgain…`, with twins in `shortcuts.test.ts`.

@@ -1,6 +1,6 @@
 # On busy hosts the port falls into an abort storm
 
-Reports: K23. Harm: broken promise. State: open, without a test.
+Reports: K23. Harm: broken promise. State: partly fixed.
 
 **Found by** runs of `peak` on 43 to 500 machines. It had no page until a review of 0.6.0.
 
@@ -21,4 +21,4 @@ Reports: K23. Harm: broken promise. State: open, without a test.
 
 **What is left.** The header failed in all four runs, also before the fault. Nearly all the ordinary failures of the first were one driver's, whose host withheld half of its time. And a queued edit still costs more than a calm one, so a leader with little to spare still has two states. [What a queued turn costs](../decisions/client/what-a-queued-turn-costs.md) has the counts and the next steps. The page stays open until real machines show the storm's end.
 
-**Test.** `AbortStormTest` shows the storm in the simulation, and its end. `hawser bench peak --fault stutter-spell` starts one on real processes.
+**Test.** `AbortStormTest` shows the storm in the simulation, and its end. Its story of a leader with little to spare is expected to fail. `hawser bench peak --fault stutter-spell` starts one on real processes.

@@ -1,6 +1,6 @@
 # A second try, and then the shortcut
 
-**Status: current.** It replaces [entries-by-shortcut](entries-by-shortcut.md).
+**Status: current.** It replaces [entries-by-shortcut](entries-by-shortcut.md). While the entries queue, they have [neither the second try nor the shortcut](what-a-queued-turn-costs.md).
 
 ## The problem
 

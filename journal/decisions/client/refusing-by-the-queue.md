@@ -1,6 +1,6 @@
 # Refusing by the present queue
 
-**Status: partly replaced.** Refusals now [begin later](a-burst-only-waits.md). It replaces the rule for refusing in [admission](admission.md), with its trends and pauses.
+**Status: partly replaced.** Refusals now [begin later](a-burst-only-waits.md), and the rule that allowed less delay [is gone](../../bugs/a-short-stall-leaves-hot-entries-collapsed.md). It replaces the rule for refusing in [admission](admission.md), with its trends and pauses.
 
 ## The problem
 
