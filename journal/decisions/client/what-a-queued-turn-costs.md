@@ -67,6 +67,19 @@ The quarter berth's stores pay 30 µs and 300 ns, or twice that, and the leader 
 
 **A wrong guess.** We had expected long hops alone to give two states, as an entry's neighbourhood is written 22 times a second and a turn holds it. With free work and hops of up to 5 or 7 ms, a queue always drained. It takes a cost.
 
+## On real processes
+
+`--fault stutter-spell` stops each of the hot share's stores for three quarters of 4 s. The tester's reproduction had to keep the leader close to its limit, so its control could collapse too. This fault limits nothing outside the spell, and `recoveryMs` measures the outcome. When only the leader stuttered, a run with 550 edits a second had a slow second or two and no queue, perhaps as the lead left it.
+
+These are single runs of `peak --scale 0.02 --writers 100 --rate 8 --gateways 1`, with about 1,100 edits a second, on eight cores of a busy machine. Both were calm before the spell, and failed no call.
+
+| Clients | An edit's p50 in the spell's third second, ms | The header's | Entries normal after | The header |
+|---|---|---|---|---|
+| Without the fixes | 1,040 | 2,719 | 2 s | 3 s |
+| With them | 201 | 1,597 | 1 s | 3 s |
+
+**So the fault makes the queue, but at that size no storm lasted,** even without the fixes. That needs the whole berth, whose frames can fill a lane. With `--rate 12` the machine was overloaded before the spell, with either client. How wide the band is at full size is not known.
+
 ## What is left
 
 - **A leader with little to spare still has two states.** At 60 µs and 850 ns the calm load fits, but the queued one is served only about as fast as it comes. `AbortStormTest` has that as an expected failure.
