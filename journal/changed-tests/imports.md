@@ -11,4 +11,5 @@
 | `CsvTest`: three dumps with commas | They have fewer options | They also give `--quotes` or `--escapes`, and must give the same entries |
 | `CsvTest.aHeaderThatOnlyItsPlaceSuggestsIsNamed` | The plan warns of an assumed header | Such a table is refused |
 | `CsvTest.aHeaderWithNumbersNeedsNoOption` and `anEarlyEmptyRowAmongTextNeedsNoOption` | They were expected to fail, as they demanded a guess | `ImportExportTest.theFieldsOfAMapProveAHeaderThatNothingElseDoes` demands that both tables are refused without proof, and need no option with it |
-| `ImporterTest.afterACrashAtAnyStep…` | The new share is closed after a crash at any transaction | An import has one more transaction, after its shares have opened. The share must be closed at all earlier ones, and open and whole at that one |
+| `ImporterTest.afterACrashAtAnyStep…` | The new share is closed after a crash at any transaction, and the repeat succeeds | It demands the same again. For a while it accepted an open share at the last transaction, and skipped the repeat if that one's answer was lost. A tester found a bug just there |
+| `ImporterTest.newSharesThatLapseAfterTheCommit…` | It built its reference and deleted its share itself | It uses helpers that new tests share, and checks the same |

@@ -58,11 +58,13 @@ In 0.6.0 a forgotten closed share [stopped every consumer](../../bugs/an-abandon
 | The command sends heartbeats | It takes a new message, and commands of 0.6.0 would lapse while they run |
 | **The gateway vouches for the session, and the directory discards** | Chosen |
 
-While a session that has opened an import's share lasts, its gateway has the directory give one of those shares a new revision every 30 s. The directory's leader discards them all after five minutes without one, by an order that fails if a revision has come between. So nothing new is stored for it, and no clocks are compared. A restore's shares never lapse, as an operator may have corrected them.
+The command keeps the notes of one closed share open, so that each of its sessions has one. While such a session lasts, its gateway has the directory give one of those shares a new revision every 30 s. The directory's leader discards them all after five minutes without one, by an order that fails if a revision has come between. So nothing new is stored for it, and no clocks are compared. A restore's shares never lapse, as an operator may have corrected them. Nor do those that [an earlier cluster created](../../bugs/a-lapse-deletes-shares-that-an-earlier-cluster-had-opened.md). No import or restore refers to a share that may lapse with another import.
 
 The directory keeps the ids of discarded shares, and gateways leave their changes out of applications' pages. Opening fails if one of the shares has been discarded, or an import could report success for shares that are gone.
 
-A lapse can follow the commit to the shares in use. So that commit leaves a mark which is removed once the new shares have opened, and a later run that finds only the marks fills them again. If the file has references, those lead to the discarded shares, and the command demands `--again`.
+A lapse can follow the commit to the shares in use. So that commit leaves a mark with a digest of the new shares: their names, and their generations if the file has references. The marks are removed *before* the new shares open, so one proves that they never have. A later run goes on if the closed shares have that digest, and fills them again if the closed and the missing ones together have it. Otherwise it demands `--again`.
+
+The first version removed the marks after the opening, and went by which names were missing. It [revived archived shares](../../bugs/an-import-killed-after-its-shares-opened-revives-an-archived-share.md) and [overlooked dead references](../../bugs/a-resumed-import-reports-success-with-dead-references-to-its-own-share.md). Asking the directory which ids were discarded would also settle the moment between the removal and the opening, but it takes a new message, and ids do not survive a restore. An import that is killed in that moment and then lapses is refused as imported before, and the refusal names the missing share.
 
 ## Running again
 

@@ -308,6 +308,29 @@ class BulkCopiesTest {
     }
 
     @Test
+    void noRestoredReferenceLeadsToAShareThatMayLapseWithAnImport() throws Exception {
+        refer("lapsing/yard", "ours", "lapsing/call");
+        run("backup", backup).succeeded();
+        try (var other = TestCluster.start(1)) {
+            var importer = (HawserClient) other.connect();
+            importer.fillAs(-1);
+            importer.create("lapsing/call");
+
+            assertThat(hawser(
+                                    "restore",
+                                    "-c",
+                                    other.addresses(),
+                                    backup,
+                                    "--shares",
+                                    "lapsing/yard",
+                                    "--references",
+                                    "by-name")
+                            .failed())
+                    .contains("lapsing/call", "closed by another import");
+        }
+    }
+
+    @Test
     void aClusterWithoutHistoryKnowsItsOwnBackupAndItsSuccessorInheritsTheReferences() throws Exception {
         try (var first = TestCluster.start(ClusterPlan.servers(1).setting("history.size", "0m"));
                 var successor = TestCluster.start(ClusterPlan.servers(1).forRestore())) {

@@ -12,6 +12,7 @@ import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
 import dev.hawser.UnavailableException;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.transfer.Filling;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.wire.ClosedShare;
@@ -122,6 +123,22 @@ class ClosedSharesTest {
         assertThat(run("get", "yard/new", "--at", "cluster:" + commits.get(0).time())
                         .failed())
                 .contains("was closed");
+        assertThat(hawser.snapshotAt(hawser.snapshot().time(), "yard/*").holds("yard/new"))
+                .isTrue();
+    }
+
+    /** A recovery leaves it so if the share's group has lost the last note, and the directory has not lost the opening. */
+    @Test
+    void anOpenShareWhoseNoteStillNamesItsFillerIsInSnapshotsOfThePast() throws Exception {
+        importAPart();
+        var hasty =
+                (HawserClient) cluster.builder().deadline(Duration.ofSeconds(3)).connect();
+        long whileClosed = Futures.await(hasty.feeds().present("yard/*", 0)).latest();
+        assertThatThrownBy(() -> hasty.snapshotAt(whileClosed, "yard/*")).isInstanceOf(UnavailableException.class);
+        var operator = (HawserClient) cluster.connect();
+        operator.reopen(operator.closedShares());
+        hawser.open("yard/new");
+
         assertThat(hawser.snapshotAt(hawser.snapshot().time(), "yard/*").holds("yard/new"))
                 .isTrue();
     }

@@ -110,6 +110,7 @@ final class ShareRestorer {
                 requireFree(share.name(), generations);
                 requireWhole(share, Objects.requireNonNull(sources.get(share.id())), manifest);
             }
+            redirects.names().forEach(generations::requireLasting);
             Set<String> names = Set.copyOf(targets.values());
             List<String> referredTo = redirects.names().stream()
                     .filter(name -> !names.contains(name))

@@ -77,6 +77,14 @@ public final class Generations {
         }
     }
 
+    /** Throws if a reference to the share could die, as another import has it closed, whose shares may lapse. */
+    public void requireLasting(String name) {
+        ClosedShare share = closed.get(name);
+        if (share != null && share.filler() < 0) {
+            requireNoOtherFiller(name);
+        }
+    }
+
     /** Creates those that are missing. */
     public void createClosed(List<String> names) {
         List<String> missing = names.stream().filter(name -> !exists(name)).toList();

@@ -12,9 +12,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** How far the import of one file has come, by the {@link LoadNote}s in its shares. */
@@ -29,10 +30,14 @@ final class Progress {
     /** By share, the ids of the notes on the collections that the first commit of an import in steps has dealt with. */
     private final Map<String, Set<String>> merged = new HashMap<>();
 
-    /** The shares in use whose notes say that the import had new shares too, which it is not known to have opened. */
-    private final Set<String> awaiting = new TreeSet<>();
+    /** By share in use, the digest of the new shares that its mark has. Marks go before those open, so one proves that they never have. */
+    private final NavigableMap<String, Key> awaiting = new TreeMap<>();
 
-    private boolean hasNewShares;
+    private final NewShares newShares;
+
+    /** The digest for the marks that this process writes, or null if it writes none. */
+    private @Nullable Key awaited;
+
     private final boolean hasLostNewShares;
     private final long run;
     private final boolean hasReachedApplications;
@@ -44,9 +49,9 @@ final class Progress {
             List<String> shares,
             String id,
             boolean again,
-            boolean lacksShares,
-            boolean hasReferences) {
+            NewShares newShares) {
         this.id = id;
+        this.newShares = newShares;
         Batches.withNotes(hawser, shares.stream().filter(generations::exists).toList(), opened -> {
             for (Share share : opened) {
                 Map<String, LoadNote> all = LoadNote.allIn(Batches.heldIn(hawser, share.name()));
@@ -56,7 +61,7 @@ final class Progress {
                 }
                 LoadNote mark = all.get(id + AWAITING);
                 if (mark != null && note != null && mark.run() == note.run()) {
-                    awaiting.add(share.name());
+                    awaiting.put(share.name(), mark.next());
                 }
                 all.keySet().stream()
                         .filter(other -> other.startsWith(id + "/"))
@@ -66,16 +71,13 @@ final class Progress {
         long last = notes.values().stream().mapToLong(LoadNote::run).max().orElse(0);
         Set<String> ofLast = new HashSet<>(notes.keySet());
         ofLast.removeIf(share -> Objects.requireNonNull(notes.get(share)).run() != last);
-        awaiting.retainAll(ofLast);
-        // A new share, whether closed or open, would have a note without that mark.
-        boolean isLost = lacksShares && !awaiting.isEmpty() && awaiting.equals(ofLast);
-        if (isLost && hasReferences && !again) {
-            throw new IllegalStateException(
-                    ("This file was imported into '%s', but its new shares were discarded before they opened, so references to them are dead."
-                                    + " Give --again --overwrite to import it once more, which brings back what has been deleted or moved since.")
-                            .formatted(Collections.min(awaiting)));
+        awaiting.keySet().retainAll(ofLast);
+        boolean isLost = !awaiting.isEmpty() && !awaiting.containsValue(newShares.digest());
+        hasLostNewShares = isLost && awaiting.containsValue(newShares.digestWithTheMissing());
+        // What is left of them would belong to an earlier run.
+        if (isLost && !hasLostNewShares && (!again || !newShares.closed().isEmpty())) {
+            throw lossOfNewShares();
         }
-        hasLostNewShares = isLost && !hasReferences;
         boolean resumes = isLost
                 ? hasLostNewShares
                 : !awaiting.isEmpty()
@@ -85,13 +87,35 @@ final class Progress {
                                                 || generations.closed(share) != null);
         if (last > 0 && !resumes && !again) {
             throw new IllegalStateException(
-                    ("These objects have been imported before, as the share '%s' records. Nothing was imported now. To import them once"
+                    ("These objects have been imported before, as the share '%s' records.%s Nothing was imported now. To import them once"
                                     + " more, which brings back what has been deleted or moved since, give --again.")
-                            .formatted(Collections.min(notes.keySet())));
+                            .formatted(
+                                    Collections.min(notes.keySet()),
+                                    newShares.missing().stream()
+                                            .findFirst()
+                                            .map(
+                                                    " The share '%s' has been deleted since, or was discarded just before it could open."
+                                                            ::formatted)
+                                            .orElse("")));
         }
         run = resumes ? last : last + 1;
         hasReachedApplications =
                 notes.keySet().stream().anyMatch(share -> noteIn(share) != null && generations.closed(share) == null);
+    }
+
+    private IllegalStateException lossOfNewShares() {
+        return new IllegalStateException(
+                ("This file was imported into '%s', but its new shares were discarded before they opened, %s.%s"
+                                + " Give --again --overwrite to import it once more, which brings back what has been deleted or moved since.")
+                        .formatted(
+                                awaiting.firstKey(),
+                                newShares.hasReferences()
+                                        ? "so references to them are dead"
+                                        : "and others of its shares have been created or deleted since",
+                                newShares.closed().stream()
+                                        .findFirst()
+                                        .map(" Run 'hawser discard' on those that are left, such as '%s'."::formatted)
+                                        .orElse("")));
     }
 
     long run() {
@@ -108,14 +132,14 @@ final class Progress {
         return hasLostNewShares;
     }
 
-    /** Has each share in use note, with its changes, that new shares have yet to open. */
+    /** Has each share in use note, with its changes, which new shares have yet to open. They must have been created. */
     void awaitNewShares() {
-        hasNewShares = true;
+        awaited = newShares.closed().isEmpty() ? null : newShares.digest();
     }
 
     /** Takes those notes away. */
-    void onNewSharesOpened(Hawser hawser, BulkWriter writes) {
-        Batches.withNotes(hawser, List.copyOf(awaiting), opened -> {
+    void beforeNewSharesOpen(Hawser hawser, BulkWriter writes) {
+        Batches.withNotes(hawser, List.copyOf(awaiting.keySet()), opened -> {
             writes.submit(tx -> opened.forEach(share -> LoadNote.delete(tx.writer(share.name()), id + AWAITING)));
             writes.awaitAll();
         });
@@ -149,8 +173,8 @@ final class Progress {
             throw new IllegalStateException("another process is importing the same file, or has finished it.");
         }
         next.write(writer, id);
-        if (hasNewShares) {
-            finished().write(writer, id + AWAITING);
+        if (awaited != null) {
+            new LoadNote(LoadNote.State.FINISHED, run, 0, awaited).write(writer, id + AWAITING);
         }
         if (next.equals(finished())) {
             mergedIn(share).forEach(note -> LoadNote.delete(writer, note));
@@ -182,8 +206,9 @@ final class Progress {
 
     void onCommitted(Map<String, LoadNote> written) {
         notes.putAll(written);
-        if (hasNewShares) {
-            awaiting.addAll(written.keySet());
+        Key digest = awaited;
+        if (digest != null) {
+            written.keySet().forEach(share -> awaiting.put(share, digest));
         }
     }
 }

@@ -147,13 +147,18 @@ public final class Rewind implements ShareScan.Sink {
                 : new Change.Put(key, before);
     }
 
-    /** Applications could not read a share while an import or a restore had it closed. A forged note hides only its own share. */
-    private static boolean isClosed(Pages share) {
+    /**
+     * Applications could not read a share while an import or a restore had it closed. Its opening has changed the note that says so. One that
+     * is unchanged in a share that could be copied is forged, or a recovery has lost that change.
+     */
+    private static boolean wasClosed(Pages share, Set<Key> changedSince) {
         KeyRange keys =
                 CollectionKey.of(Notes.OF_IMPORTS, CollectionKind.STRING_MAP).range();
         for (PageCursor notes = share.scan(keys); notes.next(); ) {
             Slice filler = Fields.find(notes.value(), Notes.FILLER);
-            if (filler != null && !Arrays.equals(filler.reader().readRaw(filler.length()), Values.ofLong(0))) {
+            if (changedSince.contains(notes.key())
+                    && filler != null
+                    && !Arrays.equals(filler.reader().readRaw(filler.length()), Values.ofLong(0))) {
                 return true;
             }
         }
@@ -168,7 +173,7 @@ public final class Rewind implements ShareScan.Sink {
         List<String> closed = new ArrayList<>();
         for (Rewound each : byId.values()) {
             Pages objects = each.copy.fold().with(List.copyOf(each.undoings.values()));
-            if (!isClosed(objects)) {
+            if (!wasClosed(objects, each.undoings.keySet())) {
                 copies.put(each.share.name(), ShareCopy.of(each.share.name(), each.share.generation(), objects));
             } else if (!deleted.contains(each.share.name())) {
                 closed.add(each.share.name());

@@ -255,7 +255,10 @@ public sealed interface Command extends Message {
         }
     }
 
-    /** Discards all closed shares of an import, unless one has changed after this revision. */
+    /**
+     * Discards all closed shares of an import, unless one has changed after this revision, or comes from an earlier cluster. A restore or a
+     * recovery may have missed the opening of that, and so applications may have used it or refer to it.
+     */
     @Kind(183)
     record LapseFilling(@Fixed long filler, long revision) implements Command {
         @Override
@@ -267,6 +270,7 @@ public sealed interface Command extends Message {
                     shares.filledBy(filler).filter(ShareEntry::mayLapse).toList();
             return shares.changedSince(revision).anyMatch(share -> share.filler() == filler)
                             || closed.stream().anyMatch(ShareEntry::isMoving)
+                            || closed.stream().anyMatch(state.directory()::hasInherited)
                     ? state
                     : state.with(state.directory().with(shares.discarding(closed)));
         }

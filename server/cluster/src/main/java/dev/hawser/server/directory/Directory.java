@@ -70,6 +70,11 @@ public record Directory(
         return provenance.startTime() + shares.deleted().size();
     }
 
+    /** Tells whether the share was created in a cluster from which this one was restored or recovered. */
+    boolean hasInherited(ShareEntry share) {
+        return share.generation() < provenance.startTime();
+    }
+
     /** Tells whether a split may begin to move the share. */
     public boolean mayLeaveInSplit(ShareEntry share) {
         return !share.isMoving() && !share.deleting() && indexes.pinning(share.name()) == null;

@@ -13,7 +13,9 @@ import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.group.AbandonedImports;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.cluster.SimulatedRecovery;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.world.Dice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -84,6 +86,38 @@ class ClosedSharesTest {
             after = page.through();
         }
         assertThat(shown).containsExactly("full");
+    }
+
+    @Test
+    void theSharesOfAnImportThatHasOutlivedItsServerDoNotLapse() {
+        var story = new Scenario(3, 3, 2);
+        fill(story, NAME, -FILLER);
+        story.cluster.servers().forEach(SimulatedServer::kill);
+        story.cluster.servers().forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+
+        story.passMillis(AbandonedImports.PATIENCE_MICROS / 1_000 + 10_000);
+
+        assertThat(entryIn(story).deleting()).isFalse();
+    }
+
+    @Test
+    void noShareLapsesThatARecoveryHasFoundClosed() {
+        var story = new Scenario(3, 3, 2);
+        fill(story, NAME, -FILLER).process().kill();
+        List<SimulatedServer> servers = story.cluster.servers();
+        servers.forEach(SimulatedServer::kill);
+        var recovery = new SimulatedRecovery(story.cluster, new Dice(1));
+        servers.forEach(recovery::seal);
+        recovery.install(Objects.requireNonNull(recovery.build()), servers);
+        servers.forEach(SimulatedServer::start);
+        story.cluster.awaitReady();
+        fill(story, "later", -FILLER - 1).process().kill();
+
+        story.passMillis(AbandonedImports.PATIENCE_MICROS / 1_000 + 10_000);
+
+        assertThat(story.gateway().catalog().share("later")).isNull();
+        assertThat(entryIn(story).deleting()).isFalse();
     }
 
     private static SimulatedClient fill(Scenario story, String name, long filler) {

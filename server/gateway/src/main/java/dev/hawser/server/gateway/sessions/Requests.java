@@ -185,7 +185,6 @@ final class Requests {
             Answer<List<ShareEntry>> found = joining.after(shares -> {
                 Problem closed = forAnOperator ? null : ClosedShares.toUse(shares, open.filler());
                 if (closed == null) {
-                    closedShares.keepAlive(shares);
                     referrals.admit(shares, () -> joining.accept(shares));
                 } else {
                     joining.fail(closed);
@@ -269,12 +268,18 @@ final class Requests {
         } else if (!forAnOperator && !roomForShares.tryCover(frames.shares().countWith(shares))) {
             fail(request, new Problem(Code.OVERLOADED, RoomForShares.LACKING));
         } else {
+            onJoined(shares);
             frames.join(
                     request,
                     services.hold(shares, caller.identity(), forAnOperator, /* needsObjects= */ true),
                     views,
                     services.catalog().bookmark());
         }
+    }
+
+    /** Takes shares that the session has got by its hello, an open or a reopen. */
+    void onJoined(List<ShareEntry> shares) {
+        closedShares.keepAlive(shares);
     }
 
     private void resolve(Resolve resolve, int bytes) {

@@ -142,6 +142,7 @@ final class Session implements Caller, Fetches.Reader {
                         operators
                                 || (!OlderClient.hasSent(hello)
                                         && !outlet.speaks(ToGateway.ResumeFeed.FIRST_VERSION))));
+        requests.onJoined(shares);
     }
 
     /** Takes a message that came in so many bytes. */
