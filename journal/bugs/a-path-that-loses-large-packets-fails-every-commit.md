@@ -14,4 +14,6 @@ We first counted connections that fell silent within two seconds of their greeti
 
 **Cost.** Calls wait for a few seconds when the fault begins, and again each minute while it lasts. A receiver whose stalls twice end at just that moment gets a minute of detours.
 
+**What is left.** Replication does not take the way round, so a follower behind such a path stays far behind, which `status` says. On seven overloaded servers, a later tester saw about 30 calls of 0.6.0's clients refused as the fault began, and did not isolate that.
+
 **Test.** `NettyMeshTest.aPathThatLosesAllLargePacketsIsFoundOut` and `PathsTest.aServerThatIsHeardOverABadPathIsBypassedToo`.

@@ -10,6 +10,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** The verdict now names the version of the judge's directory. A run ends only if that is as new as its own. The judge does not listen to it either way, so no vote rests on this.
 
+A second tester broke the first form of that. The judge fetched the new directory while its question to the old address was under way, and stamped its verdict with the new version. The verdict now has the version by which the question was addressed.
+
 **Cost.** None. A server of an earlier release is still obeyed at once.
 
-**Test.** `NettyMeshTest.aServerEndsAsATwinOnlyOnceItsJudgeKnowsAsMuchAsItself`.
+**Test.** `NettyMeshTest.aServerEndsAsATwinOnlyOnceItsJudgeKnowsAsMuchAsItself`, and `RunsTest`.

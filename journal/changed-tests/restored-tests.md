@@ -21,3 +21,7 @@ A review of 0.6.0 found tests that had been eased, two of them with no record. T
 
 - `VotesAheadTest.gatewaysGetTheirVotesThoughTheLeaderHearsNoAcknowledgement` drops the acknowledgements only once a vote has been sent ahead, and waits 20 ms and not 10. That is as strict. Every vote that it checks is sent before its batch can be acknowledged, so the leader never learns of that batch. The old form could freeze the leader before it had sent any.
 - `DearToMoveTest.aLongQueueOfSharesIsCopiedSeveralAtATimeIfChunksComeQuickly` demands eight pulls only once chunks have come quickly, and two otherwise. It follows a new rule, and checks that from both sides.
+
+## A second reading
+
+A tester read these changes against their diffs. The restored case of `LateWitnessTest` had cut its witness's power, where the original gave it an old disk, and now does that again. `DamagedLogsTest` is still looser than in 0.5.0, by its [deadlines of a minute](a-starved-machine.md) and its further tries. `ReaderOfLargeSharesTest` keeps its wait of 65 s for earlier copies to go. `VotesAheadTest` runs version 10, and not that of the last release.

@@ -40,7 +40,6 @@ final class Membership {
         if (world.versions().hasLeft(directory.releases().version()) && !world.keepToOwnRelease()) {
             world.halt(whyTooOld(directory, self.id(), world.versions()));
         }
-        world.noteDirectory(directory.history().risingVersion());
         Layout before = announced;
         Layout layout = directory.layout();
         announced = layout;
@@ -53,6 +52,8 @@ final class Membership {
                 world.locate(server.id(), server.member().address());
             }
         }
+        // It follows the addresses, so that no twin is judged by an old one under this version.
+        world.noteDirectory(directory.history().risingVersion());
         if (layout.isRemoved(self.id()) && (before == null || !before.isRemoved(self.id()))) {
             LOG.warn(
                     "Server {} has been removed from the cluster. To use this machine again, give it a new id and an empty data folder",

@@ -103,7 +103,7 @@ class LateWitnessTest {
         put("lost");
         putBack(old);
 
-        witness().cutPower();
+        witness().swapDisk(old.get(old.size() - 1));
         witness().start();
         passSeconds(5);
 

@@ -51,10 +51,10 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
         var unused = mesh.runs()
                 .claim(heard.from(), heard.run(), answer.clusterId() != 0)
                 .thenAcceptAsync(
-                        verdict -> {
-                            switch (verdict) {
+                        judgement -> {
+                            switch (judgement.verdict()) {
                                 case ADMITTED -> admit(channel, heard, answer);
-                                case TWIN -> refuseTwin(channel, heard);
+                                case TWIN -> refuseTwin(channel, heard, judgement.directoryVersion());
                                 case TRY_AGAIN -> channel.close();
                             }
                         },
@@ -73,13 +73,13 @@ final class GreetingCheck extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void refuseTwin(Channel channel, Greeting heard) {
+    private void refuseTwin(Channel channel, Greeting heard, long directoryVersion) {
         int server = heard.from();
         String address = String.valueOf(mesh.addressBook().addressOf(server));
         LOG.warn("Refused a second server {}, from {}: the first runs at {}", server, channel.remoteAddress(), address);
         byte[] text = address.getBytes(StandardCharsets.UTF_8);
         byte[] dated = ByteBuffer.allocate(Long.BYTES + text.length)
-                .putLong(mesh.directoryVersion())
+                .putLong(directoryVersion)
                 .put(text)
                 .array();
         sayAndClose(

@@ -48,7 +48,7 @@ public final class NettyMesh implements Mesh {
 
     private final int self;
     private final long run = new SecureRandom().nextLong() | 1;
-    private final Runs runs = new Runs(server -> RunQuery.ask(this, server));
+    private final Runs runs = new Runs(server -> RunQuery.ask(this, server), this::directoryVersion);
     private final String ownAddress;
     private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
     private final @Nullable ServerTls tls;

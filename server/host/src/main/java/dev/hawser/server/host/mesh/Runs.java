@@ -3,6 +3,7 @@ package dev.hawser.server.host.mesh;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +43,18 @@ final class Runs {
         TRY_AGAIN
     }
 
-    private record Inquiry(long claimant, CompletableFuture<Verdict> verdict) {}
+    /** A verdict, and the version of the directory that the judge had when it chose whom to ask. */
+    record Judgement(Verdict verdict, long directoryVersion) {}
+
+    private record Inquiry(long claimant, CompletableFuture<Judgement> verdict) {}
 
     private final Asker asker;
+    private final LongSupplier directoryVersion;
     private final Map<Integer, Seat> seats = new HashMap<>();
 
-    Runs(Asker asker) {
+    Runs(Asker asker, LongSupplier directoryVersion) {
         this.asker = asker;
+        this.directoryVersion = directoryVersion;
     }
 
     synchronized Seat seat(int server) {
@@ -65,20 +71,23 @@ final class Runs {
      *
      * @param knowsCluster whether this server knows its cluster. Until then the servers of any cluster answer it, so it finds no twins.
      */
-    synchronized CompletableFuture<Verdict> claim(int server, long run, boolean knowsCluster) {
+    synchronized CompletableFuture<Judgement> claim(int server, long run, boolean knowsCluster) {
         Seat seat = seat(server);
+        long version = directoryVersion.getAsLong();
         if (seat.run == NONE || seat.run == run) {
             seat.run = run;
-            return CompletableFuture.completedFuture(Verdict.ADMITTED);
+            return CompletableFuture.completedFuture(new Judgement(Verdict.ADMITTED, version));
         }
         Inquiry open = seat.inquiry;
         if (open != null && !open.verdict().isDone()) {
             // An answer to a question that was asked before this run began would prove nothing against it.
-            return open.claimant() == run ? open.verdict() : CompletableFuture.completedFuture(Verdict.TRY_AGAIN);
+            return open.claimant() == run
+                    ? open.verdict()
+                    : CompletableFuture.completedFuture(new Judgement(Verdict.TRY_AGAIN, version));
         }
         Verdict ifTaken = knowsCluster ? Verdict.TWIN : Verdict.TRY_AGAIN;
-        CompletableFuture<Verdict> verdict =
-                asker.ask(server).thenApply(answering -> judge(seat, run, answering, ifTaken));
+        CompletableFuture<Judgement> verdict =
+                asker.ask(server).thenApply(answering -> new Judgement(judge(seat, run, answering, ifTaken), version));
         seat.inquiry = new Inquiry(run, verdict);
         return verdict;
     }
