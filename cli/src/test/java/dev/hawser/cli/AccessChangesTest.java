@@ -116,6 +116,28 @@ class AccessChangesTest {
     }
 
     @Test
+    void aRestoreThatWouldLockItsOperatorOutIsRefusedAndLeftToAnother(@TempDir Path folder) throws IOException {
+        assertThat(operator("revoke", "--subject", "ann").exitStatus()).isEqualTo(3);
+        Path backup = folder.resolve("backup");
+        operator("backup", backup).succeeded();
+        Path ann = Files.writeString(folder.resolve("token"), security.token("ann", Duration.ofHours(1), "admin:*"));
+        ClusterPlan plan = ClusterPlan.servers(1).forRestore();
+        for (var setting : security.serverSettings().entrySet()) {
+            plan = plan.setting(setting.getKey(), setting.getValue());
+        }
+
+        try (TestCluster restored = TestCluster.start(plan)) {
+            addresses = restored.addresses();
+            assertThat(hawser("restore", backup, "-c", addresses, "--trust", authority, "--token-file", ann)
+                            .failed())
+                    .contains("The backup revokes your token");
+
+            operator("restore", backup, "--keep-tokens").succeeded();
+            assertThatThrownBy(() -> connect(tokenOf("ann"))).hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
     void revokingAllTokensSparesTheOperatorsAndCannotReachIntoTheFuture() {
         try (Hawser ann = connect(tokenOf("ann"))) {
             assertThat(operator("revoke", "--all", "--issued-before", "2999-01-01T00:00:00Z")

@@ -29,8 +29,9 @@ public final class DrainCommand extends ChangeCommand {
         return undo
                 || status.settled()
                 || server(status, id)
-                        .map(server ->
-                                server.replicas() == 0 && !status.history().merging())
+                        .map(server -> server.replicas() == 0
+                                && !status.history().merging()
+                                && !status.keepers().contains(id))
                         .orElse(true);
     }
 
@@ -40,6 +41,9 @@ public final class DrainCommand extends ChangeCommand {
             return "Replicas and leaders will move to server " + id + " by themselves.";
         }
         int left = server(status, id).map(ClusterStatus.ServerStatus::replicas).orElse(0);
+        if (left == 0 && status.keepers().contains(id)) {
+            return "Server " + id + " is still a time keeper, as too few of the other stores run.";
+        }
         return left == 0
                 ? "Server " + id + " holds nothing."
                 : "Server " + id + " still holds " + left + " replicas, as no other server can take them.";

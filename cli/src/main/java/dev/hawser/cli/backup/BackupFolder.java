@@ -7,6 +7,7 @@ import dev.hawser.server.directory.Lineage;
 import dev.hawser.server.directory.Quotas;
 import dev.hawser.server.directory.Revocations;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +98,16 @@ record BackupFolder(Path path) {
         log.write(out -> after.write(out.writeLong(history)));
         log.publish();
         return log;
+    }
+
+    /** Its writer may have ended between a write and its sync. A power cut could then take what the next log goes on from. */
+    void syncLastLog() throws IOException {
+        NavigableSet<Integer> logs = logs();
+        if (!logs.isEmpty()) {
+            try (FileChannel last = FileChannel.open(log(logs.last()))) {
+                last.force(true);
+            }
+        }
     }
 
     /** Gives the visitor the increments from a base to the next, until it returns false. */

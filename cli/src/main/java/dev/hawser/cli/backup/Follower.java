@@ -152,6 +152,7 @@ final class Follower implements AutoCloseable {
             throw new IllegalStateException(folder.path()
                     + " holds the backup of another cluster. One that was restored needs a new folder too.");
         }
+        folder.syncLastLog();
         var consumer = new BackupConsumer(hawser.feeds(), folder);
         if (hasGap || folder.bases().isEmpty()) {
             consumer.beginAfresh();

@@ -154,7 +154,8 @@ public final class RestoreCommand extends PrintingCommand {
             Manifest manifest = Restorer.restore(
                     path,
                     () -> cluster.builder().asOperator().deadline(DEADLINE).connect(),
-                    olderTokens.stream().toList());
+                    olderTokens.stream().toList(),
+                    cluster::isLockedOutBy);
             out().println("Restored " + BackupCommand.describe(manifest) + ". The cluster is open.");
             if (!manifest.unchecked().isEmpty()) {
                 out().printf(

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -76,11 +77,17 @@ public final class Restorer {
 
     /** Checks the whole file, and only then restores it. The cluster serves nothing else until this has returned. */
     public static Manifest restore(Path path, Supplier<Hawser> connect) throws IOException {
-        return restore(path, connect, List.of());
+        return restore(path, connect, List.of(), revocations -> false);
     }
 
-    /** Does the same, and adds revocations to the backup's before the cluster opens. */
-    static Manifest restore(Path path, Supplier<Hawser> connect, List<Revocation> further) throws IOException {
+    /**
+     * Does the same, and adds revocations to the backup's before the cluster opens.
+     *
+     * @param locksOut tells whether revocations would refuse the connection's own token
+     */
+    static Manifest restore(
+            Path path, Supplier<Hawser> connect, List<Revocation> further, Predicate<Revocations> locksOut)
+            throws IOException {
         Manifest manifest = BackupFile.verify(path);
         List<LeasedKeys> leased =
                 manifest.shares().stream().map(share -> new LeasedKeys()).toList();
@@ -90,13 +97,13 @@ public final class Restorer {
         try (Hawser hawser = connect.get()) {
             hawser.admin("begin-restore", order);
             var restorer = new Restorer(hawser, manifest.id(), order, leased, fillers);
-            restorer.revoke(manifest.revocations());
+            restorer.revoke(manifest.revocations(), locksOut);
             restorer.colocate(manifest.colocations());
             restorer.copyWithIndexes(manifest, sizes, path);
             restorer.add(manifest.consumers());
             // They come last, as a share may be beyond its quota.
             manifest.quotas().all().forEach(quota -> restorer.step("set-quota", quota));
-            restorer.revoke(new Revocations(further));
+            restorer.revoke(new Revocations(further), revocations -> false);
             restorer.give(new RestoreStep(manifest.id(), manifest.indexes().size(), "finish-restore", order));
         }
         return manifest;
@@ -137,13 +144,17 @@ public final class Restorer {
     }
 
     /** An older revocation would lift one that an operator has just given to the new cluster for good, so that is left out. */
-    private void revoke(Revocations revocations) {
+    private void revoke(Revocations revocations, Predicate<Revocations> locksOut) {
         Revocations present = Copies.revocationsIn(hawser);
-        for (Revocation revocation : revocations.all()) {
-            if (!present.cover(revocation.kind(), revocation.value(), revocation.issuedThrough())) {
-                step("revoke", revocation);
-            }
+        List<Revocation> missing = revocations.all().stream()
+                .filter(each -> !present.cover(each.kind(), each.value(), each.issuedThrough()))
+                .toList();
+        if (locksOut.test(new Revocations(missing))) {
+            throw new IllegalStateException(
+                    "The backup revokes your token, so the restore would lock you out. Run it again with a new token, or with"
+                            + " another admin's if your subject is revoked. That admin can then let you back in.");
         }
+        missing.forEach(revocation -> step("revoke", revocation));
     }
 
     /** They come before the shares, which are then created in their places. An earlier run may have ordered some. */

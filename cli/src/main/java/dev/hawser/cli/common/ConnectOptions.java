@@ -6,8 +6,10 @@ import dev.hawser.HawserBuilder;
 import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.launch.ClusterFolder;
 import dev.hawser.server.directory.Revocation;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.security.CheckedToken;
+import dev.hawser.server.host.security.TokenClaims;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,9 +93,22 @@ public final class ConnectOptions {
 
     /** Returns an order against all tokens that were issued until then, but for this command's own. It is empty if that has none. */
     public Optional<Revocation> revocationOfOtherTokens(long issuedThrough) {
+        return fromToken(own -> Revocation.ofAllBut(CheckedToken.fingerprintOf(own), issuedThrough));
+    }
+
+    /** Tells whether a cluster with these revocations would refuse this command's token. */
+    public boolean isLockedOutBy(Revocations revocations) {
+        return fromToken(own -> TokenClaims.isRevoked(own, revocations)).orElse(false);
+    }
+
+    private interface TokenReader<T> {
+        T read(SignedJWT token) throws ParseException;
+    }
+
+    private <T> Optional<T> fromToken(TokenReader<T> reader) {
         return token().map(own -> {
             try {
-                return Revocation.ofAllBut(CheckedToken.fingerprintOf(SignedJWT.parse(own)), issuedThrough);
+                return reader.read(SignedJWT.parse(own));
             } catch (ParseException malformed) {
                 throw new IllegalArgumentException(
                         "Your token file holds no token: " + malformed.getMessage(), malformed);

@@ -27,6 +27,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,26 @@ class FollowerTest {
             followUntil("Wrote a base", cluster);
 
             assertThat(hawser.consumers()).hasSize(1);
+        }
+    }
+
+    /** The earlier run may have been killed between a write and its sync, and a power cut would then take that tail. */
+    @Test
+    void theLogOfAnEarlierRunIsMadeDurableBeforeAnythingIsBuiltOnIt(@TempDir Path scratch) throws Throwable {
+        try (var cluster = TestCluster.start(1);
+                var syncs = new Recording()) {
+            following(cluster, () -> await(() -> !folder.logs().isEmpty()));
+            String last = folder.log(folder.logs().last()).toString();
+            syncs.enable("jdk.FileForce").withoutThreshold();
+            syncs.start();
+
+            followUntil("Following the cluster", cluster);
+
+            syncs.dump(scratch.resolve("syncs.jfr"));
+            assertThat(RecordingFile.readAllEvents(scratch.resolve("syncs.jfr")))
+                    .filteredOn(event -> event.hasField("path"))
+                    .map(event -> event.getString("path"))
+                    .contains(last);
         }
     }
 

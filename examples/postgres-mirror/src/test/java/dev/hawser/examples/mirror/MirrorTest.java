@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the mirror as a process of its own, against a real PostgreSQL. */
 @Timeout(180)
@@ -180,6 +181,37 @@ class MirrorTest {
             assertThat(rows(sql)).containsExactly("MSKU1 null yard/A:a", "MSKU2 null yard/A:b");
         } finally {
             mirrors.forEach(Process::destroyForcibly);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/the-mirror-begins-an-empty-database-amid-the-feed.md")
+    void anEmptyDatabaseGetsTheMovesThatTheConsumerHasAcknowledgedOrIsRefused(@TempDir Path folder) throws Exception {
+        try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1));
+                Connection database = DriverManager.getConnection(url);
+                Statement sql = database.createStatement()) {
+            Hawser planner = cluster.connect();
+            SharedMap<String, Mirror.Container> slots = planner.create("yard/A").map("slots", Mirror.Container.class);
+            planner.run(tx -> slots.put(tx, "a", new Mirror.Container("MSKU1")));
+            Feed earlier = planner.createFeed("mirror", "yard/*");
+            while (earlier.next().commits().isEmpty()) {
+                Thread.sleep(50);
+            }
+            earlier.acknowledge(earlier.position());
+            planner.run(tx -> slots.put(tx, "b", new Mirror.Container("MSKU2")));
+
+            Process mirror = ChildJvm.of(Mirror.class, cluster.addresses(), url)
+                    .logTo(folder.resolve("log"))
+                    .start();
+            try {
+                while (mirror.isAlive() && !rows(sql).contains("MSKU2 null yard/A:b")) {
+                    Thread.sleep(50);
+                }
+            } finally {
+                mirror.destroyForcibly();
+            }
+
+            assertThat(rows(sql)).isIn(List.of(), List.of("MSKU1 null yard/A:a", "MSKU2 null yard/A:b"));
         }
     }
 

@@ -103,25 +103,32 @@ public record RecoveredCluster(
                                     .toList(),
                             server));
         }
-        if (!disk.list().contains(FolderLabel.INSTALLING)) {
-            FolderLabel found = SealedFolder.labelOf(disk);
-            if (found != null && found.server() != server) {
-                throw new IOException("it belongs to %s, and this is server %d. Nothing in it was changed"
-                        .formatted(found.describe(), server));
-            } else if (found != null && FolderLabel.readSealed(disk) == null) {
-                if (found.cluster() == directory.cluster()) {
-                    return false;
-                }
-                requireDispensable(found, false);
-            } else if (found != null && found.cluster() == directory.cluster()) {
-                throw new IOException(
-                        "it was sealed as a folder of this very cluster, which this file would take back to its start");
-            } else if (found != null) {
-                requireDispensable(found, true);
-            } else if (new DirectoryFile(disk).exists()) {
-                throw new IOException(
-                        "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
+        var label = new FolderLabel(directory.cluster(), server);
+        boolean isResumed = disk.list().contains(FolderLabel.INSTALLING);
+        if (isResumed && label.hasRivalIn(disk)) {
+            throw new IOException(
+                    "an installation of another file, or for another server, was interrupted on it, and has chosen which history"
+                            + " stays. Nothing in it was changed. Run that one again, or move the folder away to give it up");
+        }
+        FolderLabel found = isResumed ? FolderLabel.readSealed(disk) : SealedFolder.labelOf(disk);
+        if (found != null && found.server() != server) {
+            throw new IOException("it belongs to %s, and this is server %d. Nothing in it was changed"
+                    .formatted(found.describe(), server));
+        } else if (found != null && FolderLabel.readSealed(disk) == null) {
+            if (found.cluster() == directory.cluster()) {
+                return false;
             }
+            requireDispensable(found, false);
+        } else if (found != null && found.cluster() == directory.cluster()) {
+            throw new IOException(
+                    "it was sealed as a folder of this very cluster, which this file would take back to its start");
+        } else if (found != null) {
+            requireDispensable(found, true);
+        } else if (!isResumed && new DirectoryFile(disk).exists()) {
+            throw new IOException(
+                    "it belongs to a cluster that was made by 'hawser init', and has never started. Use an empty folder");
+        }
+        if (!isResumed) {
             requireRoom(disk, server, limits);
             if (found != null && FolderLabel.readSealed(disk) == null) {
                 found.seal(disk);
@@ -129,15 +136,17 @@ public record RecoveredCluster(
             disk.open(FolderLabel.INSTALLING).close();
         }
         disk.syncFolder();
+        // The label comes before any file moves, so that a later run can tell whose work it finds.
+        disk.open(label.name()).close();
+        disk.syncFolder();
         var history = new CarriedHistory(disk);
-        clear(disk, attic, history);
+        clear(disk, label, attic, history);
         new DirectoryFile(disk).save(directory);
         List<Seed> seeds = seedsOf(server);
         if (!seeds.isEmpty()) {
             Seed.plant(disk, seeds);
         }
         history.complete(archive.section(historySection), dutyOf(server, limits));
-        disk.open(new FolderLabel(directory.cluster(), server).name()).close();
         disk.syncFolder();
         disk.delete(FolderLabel.INSTALLING);
         disk.syncFolder();
@@ -213,10 +222,11 @@ public record RecoveredCluster(
     }
 
     /** The sealed label leaves last. So while it is there all files are old, and without it all are left from an interrupted run. */
-    private void clear(Disk disk, Attic attic, CarriedHistory history) throws IOException {
+    private void clear(Disk disk, FolderLabel label, Attic attic, CarriedHistory history) throws IOException {
         FolderLabel old = FolderLabel.readSealed(disk);
         List<String> names = new ArrayList<>(disk.list());
         names.remove(FolderLabel.INSTALLING);
+        names.remove(label.name());
         if (old != null) {
             names.removeAll(history.select(old.server(), kept));
             names.remove(old.sealedName());
@@ -224,7 +234,7 @@ public record RecoveredCluster(
             attic.moveIn(old, names);
         } else {
             for (String name : names) {
-                if (name.matches("(wal|group|server)-.*")) {
+                if (name.matches("(wal|group)-.*")) {
                     disk.delete(name);
                 }
             }

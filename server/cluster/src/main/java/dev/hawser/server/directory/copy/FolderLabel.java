@@ -82,6 +82,11 @@ public record FolderLabel(long cluster, int server) {
                 .orElse(null);
     }
 
+    /** Tells whether the folder has a label other than this one. That of a seal does not count. */
+    public boolean hasRivalIn(Disk disk) throws IOException {
+        return disk.list().stream().filter(NAME.asMatchPredicate()).anyMatch(other -> !other.equals(name()));
+    }
+
     /** Seals the folder that has this label, for good, and changes nothing else in it. */
     public void seal(Disk disk) throws IOException {
         if (disk.list().contains(name())) {

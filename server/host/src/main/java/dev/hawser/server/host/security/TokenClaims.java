@@ -4,6 +4,7 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
@@ -53,7 +54,26 @@ public final class TokenClaims {
                     "it needs the claim '%s', or in '%s' a role that the servers' [security.roles] names"
                             .formatted(GRANTS, String.join("' or '", roles.claims())));
         }
-        var credential = new CheckedToken(
+        Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);
+        return new Identity(
+                subject,
+                secret.ownerOf(subject),
+                validForMicros,
+                Stream.concat(direct, ofRoles.stream()).distinct().toList(),
+                credentialOf(token, expiry, keyWithdrawal));
+    }
+
+    /** Tells whether a cluster with these revocations would refuse the token. It checks nothing else. */
+    public static boolean isRevoked(SignedJWT token, Revocations revocations) throws ParseException {
+        return !credentialOf(token, Instant.MAX, () -> null)
+                .revokedBy(revocations)
+                .isEmpty();
+    }
+
+    private static CheckedToken credentialOf(SignedJWT token, Instant expiry, Supplier<@Nullable Problem> keyWithdrawal)
+            throws ParseException {
+        JWTClaimsSet claims = token.getJWTClaimsSet();
+        return new CheckedToken(
                 NAMES.stream()
                         .map(claims::getClaim)
                         .filter(String.class::isInstance)
@@ -68,12 +88,5 @@ public final class TokenClaims {
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 expiry,
                 keyWithdrawal);
-        Stream<Grant> direct = Stream.ofNullable(own).flatMap(List::stream).map(Grant::parse);
-        return new Identity(
-                subject,
-                secret.ownerOf(subject),
-                validForMicros,
-                Stream.concat(direct, ofRoles.stream()).distinct().toList(),
-                credential);
     }
 }

@@ -1,0 +1,87 @@
+package dev.hawser.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.hawser.Hawser;
+import dev.hawser.HawserException;
+import dev.hawser.launch.ClusterPlan;
+import dev.hawser.launch.TrialSecurity;
+import dev.hawser.testkit.TestCluster;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Timeout(120)
+class WithdrawnKeyTest {
+    @Test
+    @ExpectedToFail("journal/bugs/a-withdrawn-key-counts-at-a-gateway-that-was-down.md")
+    void aGatewayThatWasDownRefusesItThoughTheProviderFails(@TempDir Path folder) throws Exception {
+        TrialSecurity old = TrialSecurity.create(folder.resolve("old"), List.of());
+        TrialSecurity next = TrialSecurity.create(folder.resolve("next"), List.of(), old.audience());
+        var published = new AtomicReference<>(Files.readAllBytes(old.tokenKeys()));
+        var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        provider.createContext("/", exchange -> {
+            byte[] keys = Objects.requireNonNull(published.get());
+            exchange.sendResponseHeaders(keys.length == 0 ? 503 : 200, 0);
+            exchange.getResponseBody().write(keys);
+            exchange.close();
+        });
+        provider.start();
+        Map<String, String> settings = old.serverSettings();
+        settings.remove("security.token-key");
+        settings.put(
+                "security.jwks-url", "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
+        settings.put("security.token-issuer", "port");
+        ClusterPlan plan = ClusterPlan.servers(3);
+        for (var setting : settings.entrySet()) {
+            plan = plan.setting(setting.getKey(), setting.getValue());
+        }
+
+        try (TestCluster cluster = TestCluster.start(plan)) {
+            // The keys are saved at a fetch after the server has joined.
+            while (!hasSavedKeys(cluster)) {
+                Thread.sleep(100);
+            }
+            cluster.stopServer(3);
+            published.set(Files.readAllBytes(next.tokenKeys()));
+            while (admits(cluster.address(1), old) || admits(cluster.address(2), old)) {
+                Thread.sleep(100);
+            }
+            published.set(new byte[0]);
+            cluster.startServer(3);
+
+            assertThat(admits(cluster.address(3), old)).isFalse();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    private static boolean hasSavedKeys(TestCluster cluster) {
+        return Files.exists(cluster.folder().config(3).data().resolve("fetched-token-keys"));
+    }
+
+    private static boolean admits(String gateway, TrialSecurity signer) {
+        try {
+            Hawser.builder(gateway)
+                    .trust(signer.authority())
+                    .token(() -> signer.tokenFrom("port", "ann", Duration.ofHours(1), "write:*"))
+                    .connectTimeout(Duration.ofSeconds(60))
+                    .connect()
+                    .close();
+            return true;
+        } catch (HawserException refused) {
+            return false;
+        }
+    }
+}
