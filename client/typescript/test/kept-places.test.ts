@@ -87,6 +87,9 @@ test('the place of a call that ran out of time goes to one later call on that ke
 
 test('a place outlives one wasted turn, but not two', async () => {
   const { gateway, lose } = await contendedYard();
+  // The calls end as unknown, and one that had found no entry would have to be resolved before the next.
+  await gateway.entry(1, 101, putSlot('hot', 'full'));
+  await gateway.endFrame(101);
   const ranks = [];
   for (const given of [7, 8, 9]) {
     const { id, rank } = await lose('hot', given);

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, test } from 'vitest';
 import { WebSocket } from 'ws';
-import type { Hawser, Share, Transaction } from '../src/index.js';
+import { field, type Hawser, type Share, type Transaction } from '../src/index.js';
 import { useCluster } from './support/cluster.js';
 
 // These are the bursts of Java's OverlappingWritesTest. $ORDER_SEEDS asks for more seeds.
@@ -17,9 +17,9 @@ interface Model {
   jobs: string[];
 }
 
-const KINDS = ['put', 'rewrite', 'set', 'setOther', 'copy', 'add', 'compute', 'move'] as const;
+const KINDS = ['put', 'rewrite', 'set', 'setOther', 'copy', 'add', 'compute', 'combine', 'move'] as const;
 const FIRST: Note = { text: 'a', other: 'a', edits: 0 };
-const JOBS = ['x', 'y', 'z'];
+const JOBS = ['v', 'w', 'x', 'y', 'z'];
 
 const notesIn = (share: Share) =>
   share.map<Note>('notes').withShape({ text: 'string', other: 'string', edits: 'number' });
@@ -39,6 +39,9 @@ class Dice {
 function draw(kind: (typeof KINDS)[number], dice: Dice, share: Share) {
   const [notes, at, text, job] = [notesIn(share), dice.pick([0, 0, 0, 1]), dice.pick(['a', 'b', 'c']), dice.pick(JOBS)];
   const [key, anchor] = [`${at}`, dice.pick(JOBS.filter((other) => other !== job))];
+  const [operator, edits, number] = [dice.below(4), field('edits'), text.charCodeAt(0)];
+  const combined = [edits.max(number), edits.min(number - 90), edits.times(2), edits.times(2).plus(number)];
+  const results = (was: number) => [Math.max(was, number), Math.min(was, number - 90), 2 * was, 2 * was + number];
   const change = (note: Note): Note =>
     ({
       put: { text, other: text, edits: 0 },
@@ -48,6 +51,7 @@ function draw(kind: (typeof KINDS)[number], dice: Dice, share: Share) {
       copy: { ...note, other: note.text },
       add: { ...note, edits: note.edits + 1 },
       compute: { ...note, edits: text.charCodeAt(0) },
+      combine: { ...note, edits: results(note.edits)[operator]! },
       move: note,
     })[kind];
   const bodies: Record<typeof kind, (tx: Transaction) => unknown> = {
@@ -58,16 +62,17 @@ function draw(kind: (typeof KINDS)[number], dice: Dice, share: Share) {
     copy: (tx) => notes.update(tx, key, { set: { other: notes.require(tx, key).text } }),
     add: (tx) => notes.update(tx, key, { add: { edits: 1 } }),
     compute: (tx) => notes.update(tx, key, { set: { edits: text.charCodeAt(0) }, returning: ['edits'] }),
-    move: (tx) => share.list<string>('jobs').moveBefore(tx, job, anchor),
+    combine: (tx) => notes.update(tx, key, { set: { edits: combined[operator]! } }),
+    move: (tx) => share.list<string>('jobs')[operator < 2 ? 'moveBefore' : 'moveAfter'](tx, job, anchor),
   };
   const effect = (model: Model) => {
     model.notes[at] = change(model.notes[at]!);
     if (kind !== 'move') return;
     model.jobs = model.jobs
       .filter((other) => other !== job)
-      .flatMap((other) => (other === anchor ? [job, other] : other));
+      .flatMap((other) => (other !== anchor ? other : operator < 2 ? [job, other] : [other, job]));
   };
-  return { name: `${kind} ${kind === 'move' ? job + anchor : at + text}`, body: bodies[kind], effect };
+  return { name: `${kind} ${kind === 'move' ? job + anchor : at + text}${operator}`, body: bodies[kind], effect };
 }
 
 /** Returns the calls of the burst, if it ended wrongly. */

@@ -266,7 +266,7 @@ test.for([
 );
 
 // journal/bugs/typed-letters-are-lost-on-a-slow-link.md
-test.for([false, true])('each keystroke shows at once and stays, with a read of its entry: %s', async (reads) => {
+test.for(['put', 'read', 'read and log'])('each keystroke shows at once and stays, by %s', async (way) => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();
   const lengths: number[] = [];
   hawser.liveQuery(
@@ -281,7 +281,8 @@ test.for([false, true])('each keystroke shows at once and stays, with a read of 
     void hawser.tryTransact((tx) => yard.put(tx, `other${length}`, ''));
     let runs = 0;
     const save = (tx: Transaction) => {
-      if (reads) yard.get(tx, 'text');
+      if (way !== 'put') yard.get(tx, 'text');
+      if (way === 'read and log') yard.put(tx, `log${length}`, '');
       yard.put(tx, 'text', 'x'.repeat(length));
       return ++runs;
     };

@@ -122,10 +122,10 @@ test('updates of different fields are all sent before any is answered', async ()
 });
 
 // journal/bugs/an-unknown-call-commits-over-a-later-one.md
-test('a call that has ended as unknown is resolved before a later one goes', async () => {
+test.for(['put', 'delete'])('a call that has ended as unknown is resolved before a later %s goes', async (later) => {
   const office = await cluster.connect();
-  const stored = notesIn(await office.create('order/unknown'));
-  await office.transact((tx) => stored.put(tx, 'a', { text: '', edits: 0 }));
+  const stored = notesIn(await office.create(`order/unknown-${later}`));
+  if (later === 'put') await office.transact((tx) => stored.put(tx, 'a', { text: '', edits: 0 }));
   const held: (() => void)[] = [];
   let isHolding = true;
   const openSocket = (url: string) => {
@@ -137,13 +137,30 @@ test('a call that has ended as unknown is resolved before a later one goes', asy
   };
   const page = await cluster.connect({ openSocket });
   const notes = notesIn(await page.open(stored.share));
-  await page.transact((tx) => notes.require(tx, 'a'));
-  const first = await page.tryTransact((tx) => WAYS.put!(tx, notes, 'the first text'), { deadlineMs: 1_000 });
+  await page.transact((tx) => notes.get(tx, 'a'));
+  const write = (tx: Transaction) => (later === 'put' || !notes.has(tx, 'a')) && WAYS.put!(tx, notes, 'the first text');
+  const first = await page.tryTransact(write, { deadlineMs: 1_000 });
 
-  await page.transact((tx) => WAYS.put!(tx, notes, 'last'));
+  await page.transact((tx) => (later === 'put' ? WAYS.put!(tx, notes, 'last') : notes.delete(tx, 'a')));
   isHolding = false;
   held.forEach((release) => release());
 
   expect(first.status).not.toBe('committed');
-  expect(await page.transact((tx) => notes.require(tx, 'a').text)).toBe('last');
+  expect(await page.transact((tx) => notes.get(tx, 'a')?.text)).toBe(later === 'put' ? 'last' : undefined);
+});
+
+// journal/bugs/a-backlog-of-list-inserts-or-moves-is-refused.md
+test('inserts after different anchors are all sent before any is answered', async () => {
+  const [page, proxy] = await cluster.connectByProxy();
+  const office = await cluster.connect();
+  const jobs = (await page.create('order/list')).list<string>('jobs');
+  const stored = (await office.open('order/list')).list<string>('jobs');
+  await page.transact((tx) => ['a', 'b'].forEach((job) => jobs.append(tx, job, '')));
+
+  proxy.hold('toProcess');
+  const calls = ['a', 'b'].map((job) => page.tryTransact((tx) => jobs.insertAfter(tx, job, job + job, '')));
+
+  await expect.poll(() => stored.ids(office.snapshot())).toEqual(['a', 'aa', 'b', 'bb']);
+  proxy.heal();
+  await Promise.all(calls);
 });

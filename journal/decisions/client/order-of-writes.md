@@ -25,8 +25,9 @@ These are the changes to the review's prototype.
 
 - **Only blind calls go together.** A call that has read something can lose and run again, so the prototype's backlogs needed no fault to swap. Nothing passes a write that went alone either, which keeps three overlapping writes in strict order.
 - **A line remembers what was sent while any earlier call lives,** and not only for slow ones. So a rerun that overwrites a further entry is ordered too. We left out the entries that a rerun picks or reads first. Refusing those would fail a transfer that found no funds at first, and a move to a slot that a later move has emptied.
-- **An unknown call keeps its place until it is resolved.** Sending its attempt again would need only its own groups, but would apply it long after its caller had left. At first it kept all its places, until a test of turns showed that every hot rewrite then waited for a resolution. It needs none where it has read.
-- **A computed field is overwritten** unless it rests on its own former value.
+- **An unknown call keeps its place until it is resolved.** Sending its attempt again would need only its own groups, but would apply it long after its caller had left. At first it kept all its places, until a test of turns showed that every hot rewrite then waited for a resolution. It needs none where it has read an object, but does [where it found none](../../bugs/an-unknown-call-commits-over-a-later-delete.md).
+- **A computed field is overwritten** unless it rests on its own former value. Then it [commutes only with its like](../../bugs/overlapping-computed-updates-of-one-field-swap.md).
+- **A list is ordered by elements and anchors.** As one entry, it [refused backlogs](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md).
 - **A slow call that has lost keeps its place.** Giving it up would now mean a refusal whenever its own thread writes the entry too.
 
 ## What the rule costs

@@ -7,12 +7,15 @@ import type { Guard, Part } from '../wire/attempt.js';
 /**
  * How a call writes an entry or a field.
  *
- * - `commutes`: it adds or computes. On an entry, this also stands for an update, whose fields have marks of their own.
+ * - `commutes`: it adds. On an entry, this also stands for an update, whose fields have marks of their own.
+ * - `commutes by …`: it computes in another way, and commutes only with its like.
  * - `checks`: it is an update too, but has read the entry or has a condition on it, and so must follow all earlier writes of it.
  * - `overwrites`: it leaves nothing of what was there, and has not read that.
  * - `alone`: it does anything else.
  */
-export type Mode = 'commutes' | 'checks' | 'overwrites' | 'alone';
+export type Mode = 'commutes' | `commutes by ${string}` | 'checks' | 'overwrites' | 'alone';
+
+export const commutes = (mode: Mode): boolean => mode.startsWith('commutes');
 
 /** What a run writes, as the `WriteOrder` needs it. */
 export interface Marks {
@@ -47,17 +50,22 @@ export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][])
     for (const write of writes) {
       const [entry, hasCondition] = [entryName(share, write.key), conditioned.has(write.key)];
       isBlind &&= !hasCondition;
-      // An append gets a key of its own, and the order of a list counts as one entry.
+      // An append gets a key of its own.
       if (write.kind === 'append') continue;
       if ('element' in write) {
-        mark(entry, write.kind === 'place' && (write.moveOnly || write.where !== 'last') ? 'alone' : 'commutes');
+        // Changes to a list commute unless they name the same element, anchor or end. So those count as the fields of its order.
+        const moves = write.kind === 'place' && (write.moveOnly || write.where !== 'last');
+        const named = [write.element];
+        if (write.kind === 'place') named.push(['first', 'last'].includes(write.where) ? write.where : write.anchor);
+        mark(entry, moves && hasRead(write.key) ? 'checks' : 'commutes');
+        for (const each of named) mark(entry + AFTER_KEY + each, moves ? 'alone' : 'commutes');
       } else if (write.kind === 'add') {
         mark(entry, hasRead(write.key) ? 'checks' : 'commutes');
       } else if (write.kind === 'patchIfPresent' || write.kind === 'compute') {
         mark(entry, hasRead(write.key) || (hasCondition && write.object.length > 0) ? 'checks' : 'commutes');
         for (const field of readFields(write.object).keys()) mark(entry + AFTER_KEY + field, 'overwrites');
         for (const [field, mode] of write.kind === 'compute' ? modesOfFields(write.program) : [])
-          if (mode === 'overwrites' || !modes.has(entry + AFTER_KEY + field)) mark(entry + AFTER_KEY + field, mode);
+          if (modes.get(entry + AFTER_KEY + field) !== 'overwrites') mark(entry + AFTER_KEY + field, mode);
       } else {
         mark(entry, hasCondition || hasRead(write.key) ? 'alone' : 'overwrites');
       }
@@ -100,18 +108,39 @@ function modesOfFields(program: Uint8Array): [Key, Mode][] {
     field.byte();
     return name;
   });
-  // Each field and each operand has a bit for every field on whose former value it rests.
-  const [sources, stack] = [names.map((_, index) => 1 << index), [] as number[]];
-  for (let left = input.varint(); left > 0; left--) {
-    const op = OPS[input.byte()]!;
-    if (op === 'constant') {
-      input.bytes();
-      stack.push(0);
-    } else if (op === 'load') stack.push(sources[input.varint()]!);
-    else if (op === 'store') sources[input.varint()] = stack.pop()!;
-    else if (op === 'return') input.varint();
+  const code = input.list((instruction) => {
+    const op = OPS[instruction.byte()]!;
+    if (op === 'constant') instruction.bytes();
+    return { op, field: op === 'load' || op === 'store' || op === 'return' ? instruction.varint() : 0 };
+  });
+  return names.map((name, field) => {
+    const effect = effectOn(field, code);
+    if (effect === 'constant') return [name, 'overwrites'];
+    if (effect === 'load' || effect === 'plus') return [name, 'commutes'];
+    // Any other program commutes only with itself.
+    return [name, `commutes by ${['times', 'max', 'min'].includes(effect) ? effect : program.join()}`];
+  });
+}
+
+/**
+ * Returns the one operator that the code applies to a field's former value. It is `constant` if the result does not rest on that value,
+ * `load` if it is that value, and `store` if no one operator tells.
+ */
+function effectOn(target: number, code: readonly { op: string; field: number }[]): string {
+  const [effects, stack] = [new Map([[target, 'load']]), [] as string[]];
+  for (const { op, field } of code) {
+    if (op === 'constant') stack.push(op);
+    else if (op === 'load') stack.push(effects.get(field) ?? 'constant');
+    else if (op === 'store') effects.set(field, stack.pop()!);
     // What a comparison or a return leaves on the stack is never used.
-    else stack.push(stack.pop()! | stack.pop()!);
+    else if (op !== 'return') stack.push(effectOf(op, stack.pop()!, stack.pop()!));
   }
-  return names.map((name, index) => [name, sources[index]! & (1 << index) ? 'commutes' : 'overwrites']);
+  return effects.get(target)!;
+}
+
+function effectOf(op: string, right: string, left: string): string {
+  if (right !== 'constant' && (left !== 'constant' || op === 'minus')) return 'store';
+  const [before, applied] = [left === 'constant' ? right : left, op === 'minus' ? 'plus' : op];
+  if (before === 'constant') return before;
+  return ['load', 'orElse', applied].includes(before) ? applied : 'store';
 }

@@ -1,6 +1,6 @@
 import { entryOf } from '../kernel/maps.js';
 import { Numbered } from '../kernel/numbered.js';
-import { entryIn, type Marks, marksOfRerun, type Mode, NO_MARKS } from './write-marks.js';
+import { commutes, entryIn, type Marks, marksOfRerun, type Mode, NO_MARKS } from './write-marks.js';
 
 /** One call's standing. Only the `WriteOrder` changes it. */
 export class Place {
@@ -9,7 +9,8 @@ export class Place {
   /** Those of its first whole run, once there has been one. */
   firstMarks: Marks | undefined;
   mayBeOvertaken = true;
-  hasJoinedLate = false;
+  /** Where it has taken a seat after a later call was sent. */
+  joinedLate: Set<string> | undefined;
   next: Place | undefined;
 
   constructor(
@@ -32,18 +33,47 @@ class Line {
   readonly notCommuting = new Numbered<Seat>();
   /** The seats that nothing may pass, even under a cover. */
   readonly notLoose = new Numbered<Seat>();
-  /** The highest numbers among the calls that have been sent, and among those of them that do not commute. */
+  /** The seats that commute, but not with the one before them. */
+  readonly firstOfAlike = new Numbered<Seat>();
+  /** The highest numbers among the calls that have been sent, and among those of them that do not commute with the last. */
   lastSent = 0;
-  lastNotCommuting = 0;
+  lastUnlike = 0;
+  lastMode: Mode | undefined;
 
   constructor(readonly name: string) {}
+
+  add(seat: Seat): void {
+    this.all.add(seat);
+    if (!commutes(seat.mode)) this.notCommuting.add(seat);
+    if (!seat.isLoose) this.notLoose.add(seat);
+    this.#regroup(seat);
+    this.#regroup(this.all.after(seat.number));
+  }
+
+  delete(seat: Seat): void {
+    for (const seats of [this.all, this.notCommuting, this.notLoose, this.firstOfAlike]) seats.delete(seat);
+    this.#regroup(this.all.after(seat.number));
+  }
+
+  onSent(seat: Seat): void {
+    if (!commutesWith(seat, this.lastMode))
+      this.lastUnlike = Math.max(this.lastUnlike, Math.min(this.lastSent, seat.number));
+    if (seat.number >= this.lastSent) [this.lastSent, this.lastMode] = [seat.number, seat.mode];
+  }
+
+  #regroup(seat: Seat | undefined): void {
+    if (!seat || !commutes(seat.mode)) return;
+    if (commutesWith(seat, this.all.before(seat.number)?.mode)) this.firstOfAlike.delete(seat);
+    else this.firstOfAlike.add(seat);
+  }
 }
 
 /**
  * Makes a connection's overlapping writes of an entry end as the last that was started (journal/decisions/client/order-of-writes.md).
  *
  * Calls are numbered as they begin. Once a call's body has run, it has a *seat* in the *line* of each entry and field that it writes, and
- * keeps that until none of its attempts can commit any more. Two seats *clash* unless both commute. There are three rules.
+ * keeps that until none of its attempts can commit any more. Two seats *clash* unless they commute with each other.
+ * There are three rules.
  *
  * 1. A call is not sent while an earlier call has a seat that clashes with its own.
  * 2. A call is never sent once a later one that clashes has been. It is *overtaken*, and must be refused. A line remembers what has been
@@ -85,9 +115,9 @@ export class WriteOrder {
     const { firstMarks, marks } = place;
     this.#sit(place, firstMarks ? marksOfRerun(written, firstMarks, marks) : written);
     place.firstMarks ??= written;
-    place.hasJoinedLate ||= place.seats.some(
-      (seat) => isPassed(seat) && !(firstMarks && marks.modes.has(seat.line.name)),
-    );
+    for (const seat of place.seats)
+      if (isPassed(seat) && !(firstMarks && marks.modes.has(seat.line.name)))
+        (place.joinedLate ??= new Set()).add(seat.line.name);
   }
 
   /** Is for a call with no attempt under way. It gives up its other seats until it has run again, at the risk of being overtaken there. */
@@ -104,12 +134,12 @@ export class WriteOrder {
   }
 
   /**
-   * Hears that the call will send nothing more, though what it has sent may still commit. It needs no seat at an entry that it has read, since a
-   * later write there makes it lose.
+   * Hears that the call will send nothing more, though what it has sent may still commit. It needs no seat at an entry that it has found, since a
+   * later write there makes it lose. It does where it has found none, since a delete leaves that read standing.
    */
-  endAsUnknown(place: Place, isRead: (name: string) => boolean): void {
+  endAsUnknown(place: Place, isFound: (name: string) => boolean): void {
     this.#settle(place);
-    this.#sit(place, { ...place.marks, modes: new Map([...place.marks.modes].filter(([name]) => !isRead(name))) });
+    this.#sit(place, { ...place.marks, modes: new Map([...place.marks.modes].filter(([name]) => !isFound(name))) });
   }
 
   #settle(place: Place): void {
@@ -126,28 +156,27 @@ export class WriteOrder {
   /** Returns an earlier call that it must wait for, and the entry or field at which. */
   blockerOf({ seats }: Place): { place: Place; name: string } | undefined {
     for (const seat of seats) {
-      const { all, notCommuting, notLoose, name } = seat.line;
-      const clashing = seat.mode === 'commutes' ? notCommuting : this.#isCovered(seat) ? notLoose : all;
-      const earlier = clashing.before(seat.number);
+      const { all, firstOfAlike, notLoose, name } = seat.line;
+      const earlier = commutes(seat.mode)
+        ? all.before(firstOfAlike.before(seat.number + 1)!.number)
+        : (this.#isCovered(seat) ? notLoose : all).before(seat.number);
       if (earlier) return { place: earlier.place, name };
     }
     return undefined;
   }
 
-  isOvertaken({ seats, mayBeOvertaken, hasJoinedLate }: Place): boolean {
+  isOvertaken({ seats, mayBeOvertaken, joinedLate }: Place): boolean {
     const isUncovered = (seat: Seat) => isPassed(seat) && !this.#hasCoverAfter(seat, seat.line.lastSent);
-    return mayBeOvertaken && (hasJoinedLate || seats.some(isUncovered));
+    return mayBeOvertaken && seats.some((seat) => joinedLate?.has(seat.line.name) || isUncovered(seat));
   }
 
   /** Must be called before each attempt that writes is handed to any link. */
   beforeSending(place: Place): void {
     if (this.blockerOf(place) || this.isOvertaken(place)) throw new Error(`call ${place.number} is sent out of order`);
     for (const seat of place.seats) {
-      const { line, number, mode } = seat;
-      line.lastSent = Math.max(line.lastSent, number);
-      if (mode !== 'commutes') line.lastNotCommuting = Math.max(line.lastNotCommuting, number);
+      seat.line.onSent(seat);
       // Nothing passes a write that has gone alone, so that a short backlog stays in order and typed text does not flicker.
-      if (!this.#isCovered(seat)) line.notLoose.add(seat);
+      if (!this.#isCovered(seat)) seat.line.notLoose.add(seat);
     }
   }
 
@@ -158,7 +187,7 @@ export class WriteOrder {
   /** Tells whether the next seat after that number overwrites this one. */
   #hasCoverAfter({ line, mode }: Seat, number: number): boolean {
     const cover = line.all.after(number);
-    if (mode === 'commutes' || !cover?.isLoose) return false;
+    if (commutes(mode) || !cover?.isLoose) return false;
     // A call in between that reads the entry would see the fields in any order.
     const entry = entryIn(line.name);
     const reader = entry === line.name ? undefined : this.#lines.get(entry)!.notCommuting.after(number);
@@ -168,15 +197,12 @@ export class WriteOrder {
   #sit(place: Place, marks: Marks): void {
     if (areAlike(marks, place.marks)) return;
     const { number, seats: former } = place;
-    for (const seat of former)
-      for (const seats of [seat.line.all, seat.line.notCommuting, seat.line.notLoose]) seats.delete(seat);
+    for (const seat of former) seat.line.delete(seat);
     place.marks = marks;
     place.seats = Array.from(marks.modes, ([name, mode]) => {
       const line = entryOf(this.#lines, name, () => new Line(name));
       const seat = { number, place, line, mode, isLoose: marks.isBlind && mode === 'overwrites' };
-      line.all.add(seat);
-      if (mode !== 'commutes') line.notCommuting.add(seat);
-      if (!seat.isLoose) line.notLoose.add(seat);
+      line.add(seat);
       return seat;
     });
     for (const { line } of former) this.#dropIfEmpty(line);
@@ -190,8 +216,10 @@ export class WriteOrder {
   }
 }
 
-const isPassed = ({ line, mode, number }: Seat): boolean =>
-  (mode === 'commutes' ? line.lastNotCommuting : line.lastSent) > number;
+const commutesWith = ({ mode }: Seat, other: Mode | undefined): boolean => mode === other && commutes(mode);
+
+const isPassed = (seat: Seat): boolean =>
+  (commutesWith(seat, seat.line.lastMode) ? seat.line.lastUnlike : seat.line.lastSent) > seat.number;
 
 const areAlike = (one: Marks, other: Marks): boolean =>
   one.isBlind === other.isBlind &&

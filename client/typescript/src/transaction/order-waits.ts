@@ -108,9 +108,9 @@ export class OrderWaits {
    * after a while, since it takes an answer from every group and one of those may be lost by the time that it is needed.
    */
   endAsUnknown(member: Member, { id, shareWriters }: Draft): void {
-    const isRead = (name: string) =>
-      shareWriters.some((writer) => writer.base.name === shareIn(name) && writer.hasRead(keyIn(name)));
-    this.#order.endAsUnknown(member.place, isRead);
+    const isFound = (name: string) =>
+      shareWriters.some((writer) => writer.base.name === shareIn(name) && writer.hasFound(keyIn(name)));
+    this.#order.endAsUnknown(member.place, isFound);
     this.stopAwaitingRunOf(member);
     if (member.place.seats.length > 0) this.#unresolved.set(member.place, { member, id, sinceMs: performance.now() });
   }

@@ -70,6 +70,11 @@ export class ShareWriter extends ShareReader {
     return this.#keysRead.has(key) || this.#rangesRead.some((range) => contains(range, key));
   }
 
+  /** Tells whether it has read the key, and there was an object. */
+  hasFound(key: Key): boolean {
+    return this.hasRead(key) && get(this.base.tree, key) !== undefined;
+  }
+
   /** Returns an object, and counts it as read unless it is what this run has itself put, or has been deleted by it. */
   getUnlessWritten(key: Key): Uint8Array | undefined {
     return this.#hasReplaced(key) ? this.peek(key) : this.get(key);

@@ -101,7 +101,9 @@ export class PendingView {
     const drafts: Draft[] = [];
     const lastRewriters = new Map<string, Draft>();
     for (const run of [...this.#runs].reverse()) {
-      const rewriters = new Set(entriesWrittenBy(run.draft).map(({ name }) => lastRewriters.get(name)));
+      // What it writes unread beside them, such as a count of the edits, does not keep it in view.
+      const rewritten = entriesWrittenBy(run.draft).filter(({ name, isRead }) => isRead || lastRewriters.has(name));
+      const rewriters = new Set(rewritten.map(({ name }) => lastRewriters.get(name)));
       if (mayBeIn(run, confirmed) || (rewriters.size === 1 && !rewriters.has(undefined))) continue;
       const stands = () => run.draft !== undefined && standsIn(confirmed.copies, run.draft);
       if (!stands() && this.#mayRunAgain(run)) run.draft = run.runForShow(confirmed) ?? run.draft;

@@ -41,6 +41,7 @@ abstract class ClientStory {
     final ManualLoop loop = new ManualLoop();
     final ScriptedGateway gateway = new ScriptedGateway(loop);
     String token = "";
+    boolean mayBlock;
     Executor executor = loop;
     Executor spareExecutor = task -> executor.execute(task);
     HawserClient client;
@@ -76,7 +77,7 @@ abstract class ClientStory {
                 true,
                 false,
                 ClientTuning.DEFAULT);
-        HawserClient started = HawserClient.start(settings, loop, gateway);
+        HawserClient started = new HawserClient(settings, loop, gateway, () -> mayBlock, List.of());
         gateway.take(ToGateway.Hello.class);
         return started;
     }

@@ -7,8 +7,11 @@ import dev.hawser.RefusalReason;
 import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.raw.InsideBody;
+import dev.hawser.client.raw.Raw;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
@@ -16,6 +19,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +146,110 @@ class WriteOrderTest extends ClientStory {
         int request = gateway.take(ToGateway.Resolve.class).request();
         gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
         assertSentInTurn("second");
+    }
+
+    @Test
+    void soIsABlockingOne() throws Exception {
+        var options = TransactionOptions.labelled("first").withDeadline(Duration.ofMillis(500));
+        mayBlock = true;
+        ExecutorService caller = Executors.newSingleThreadExecutor();
+        try {
+            var first = blockIn(caller, options);
+            submitted();
+            passAnsweringProbes(700);
+            assertThat(first.get(1, TimeUnit.MINUTES)).isInstanceOf(Outcome.Unknown.class);
+
+            var unused = blockIn(caller, TransactionOptions.labelled("second"));
+
+            assertThat(sent()).isEmpty();
+            int request = gateway.take(ToGateway.Resolve.class).request();
+            gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
+            assertThat(sent()).containsExactly("second");
+        } finally {
+            passAnsweringProbes(11_000);
+            caller.shutdown();
+        }
+    }
+
+    /** Returns once the call's thread waits for its outcome, since the loop is not safe for two threads. */
+    private Future<Outcome<Integer>> blockIn(ExecutorService caller, TransactionOptions options)
+            throws InterruptedException {
+        var thread = new CompletableFuture<Thread>();
+        var outcome = caller.submit(() -> {
+            thread.complete(Thread.currentThread());
+            return client.tryTransact(options, tx -> {
+                write(tx, "yard", "slot", "text");
+                return 0;
+            });
+        });
+        while (!outcome.isDone() && thread.join().getState() != Thread.State.WAITING) {
+            Thread.sleep(1);
+        }
+        return outcome;
+    }
+
+    @Test
+    void soIsOneThatHasFoundItsEntryAbsent() {
+        var options = TransactionOptions.labelled("first").withDeadline(Duration.ofMillis(500));
+        var first = client.runAsync(options, tx -> write(tx, "yard", "new", read(tx, "yard", "new")));
+        submitted();
+        passAnsweringProbes(700);
+        assertThat(done(first)).isInstanceOf(Outcome.Unknown.class);
+
+        var unused = client.runAsync(
+                TransactionOptions.labelled("delete"),
+                tx -> Raw.writer(tx, "yard").write(new Change.Delete(Key.of("new"))));
+
+        assertThat(sent()).isEmpty();
+        int request = gateway.take(ToGateway.Resolve.class).request();
+        gateway.send(new ToProcess.Resolved(request, ToProcess.Resolution.NOTHING_WRITTEN, 0, 0));
+        assertSentInTurn("delete");
+    }
+
+    @Test
+    void aSlowBodyIsNotRefusedForAnEntryThatItsRerunLeavesAlone() {
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        var runs = new AtomicInteger();
+        var unused = client.runAsync(TransactionOptions.labelled("first"), tx -> {
+            write(tx, "yard", read(tx, "yard", "new").equals("absent") ? "new" : "next", "first");
+            if (runs.incrementAndGet() == 1) {
+                boolean wasInside = InsideBody.set(false);
+                start("new", "second");
+                loop.passMillis(400);
+                assertSentInTurn("second");
+                InsideBody.set(wasInside);
+            }
+        });
+        executor = loop;
+
+        bodies.get(0).run();
+        loop.settle();
+        for (ToGateway.AskTurn ask : gateway.takeAll(ToGateway.AskTurn.class)) {
+            gateway.send(new ToProcess.TurnGranted(ask.id(), ask.turn(), 7, 1_000_000));
+        }
+
+        assertThat(sent()).containsExactly("first");
+    }
+
+    @Test
+    void norForANoteOnKeysThatALaterCallHasLeftToo() {
+        record Slot(int row, int tier) {}
+        var slots = yard.map("slots", Slot.class, String.class);
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        var unused = client.runAsync(TransactionOptions.labelled("first"), tx -> slots.put(tx, new Slot(1, 1), "a"));
+        executor = loop;
+        unused = client.runAsync(TransactionOptions.labelled("second"), tx -> slots.put(tx, new Slot(2, 2), "b"));
+        loop.passMillis(400);
+        assertThat(sent()).containsExactly("second");
+        // The view lacks its note, so that the slow body leaves one too.
+        Attempt second = inFlight.remove(0);
+        commit(new Attempt(second.id(), 1, 0, 100, second.acknowledgement(), List.of(), 0), ++time);
+
+        bodies.get(0).run();
+
+        assertThat(sent()).containsExactly("first");
     }
 
     @Test

@@ -418,6 +418,11 @@ public final class ShareWriter implements ShareReader {
         return reads.contains(key);
     }
 
+    /** Tells whether it has read the key, and there was an object. */
+    public boolean hasFound(Key key) {
+        return hasRead(key) && inBase(key) != null;
+    }
+
     /** Returns the writes so far that name the key. */
     public List<Write> writesTo(Key key) {
         int number = writtenKeys.find(key);

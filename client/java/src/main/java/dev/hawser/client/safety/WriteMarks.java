@@ -2,19 +2,21 @@ package dev.hawser.client.safety;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.compute.Op;
 import dev.hawser.kernel.compute.Program;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a run writes, as the {@link WriteOrder} needs it: entries, and the fields that updates name, each with a mode. */
@@ -58,6 +60,9 @@ public final class WriteMarks {
 
     final Map<Name, Mode> modes = new HashMap<>(4);
 
+    /** How the fields that commute are computed, unless they are sums. Only like commutes with like. */
+    Map<Name, Object> ways = Map.of();
+
     /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
     boolean isBlind = true;
 
@@ -73,20 +78,27 @@ public final class WriteMarks {
         return modes.keySet();
     }
 
-    public void add(String share, Part part, Predicate<Key> hasRead) {
+    /** Returns what is equal for two marks that commute, or null if this one commutes with none. */
+    @Nullable
+    Object wayAt(Name name, Mode mode) {
+        return mode == Mode.COMMUTES ? ways.getOrDefault(name, Op.PLUS) : null;
+    }
+
+    /** Takes a share's part, with what tells the keys that have been read, and the notes that all writers leave alike. */
+    public void add(String share, Part part, Predicate<Key> hasRead, Predicate<Key> isNote) {
         Set<Key> conditioned = keysWithConditions(part);
         isBlind &= part.reads().isEmpty();
         for (Write write : part.writes()) {
             var entry = new Name(share, write.key());
             boolean hasCondition = conditioned.contains(write.key());
             isBlind &= !hasCondition;
-            if (write instanceof Write.Append) {
-                // It gets a key of its own.
-            } else if (write.changesAnOrder()) {
-                // The order of a list counts as one entry.
-                boolean moves =
-                        write instanceof Write.Place place && (place.moveOnly() || place.where() != Write.Where.LAST);
-                mark(entry, moves ? Mode.ALONE : Mode.COMMUTES);
+            if (write instanceof Write.Append || isNote.test(write.key())) {
+                // An append gets a key of its own, and a note is the same in any order.
+            } else if (write instanceof Write.Place place) {
+                markPlace(entry, place, hasRead);
+            } else if (write instanceof Write.Unplace unplace) {
+                mark(entry, Mode.COMMUTES);
+                mark(new Name(share, write.key(), unplace.element()), Mode.COMMUTES);
             } else if (write instanceof Write.PatchIfPresent
                     || write instanceof Write.Compute
                     || write instanceof Change.Add) {
@@ -103,6 +115,7 @@ public final class WriteMarks {
     WriteMarks withAwaited(Name entry) {
         var more = new WriteMarks();
         more.modes.putAll(modes);
+        more.ways = ways;
         more.isBlind = false;
         more.mark(entry, Mode.CHECKS);
         return more;
@@ -111,6 +124,7 @@ public final class WriteMarks {
     WriteMarks without(Set<Name> entries) {
         var rest = new WriteMarks();
         rest.modes.putAll(modes);
+        rest.ways = ways;
         rest.isBlind = isBlind;
         rest.modes.keySet().removeIf(name -> entries.contains(name.entry()));
         return rest;
@@ -131,6 +145,7 @@ public final class WriteMarks {
             });
         }
         var kept = new WriteMarks();
+        kept.ways = ways;
         kept.isBlind = isBlind;
         modes.forEach((name, mode) -> {
             if (former.modes.containsKey(name.entry()) || added.contains(name.entry())) {
@@ -165,44 +180,84 @@ public final class WriteMarks {
         return false;
     }
 
+    /** Changes to a list commute unless they name the same element, anchor or end. So those count as the fields of its order. */
+    private void markPlace(Name list, Write.Place place, Predicate<Key> hasRead) {
+        boolean moves = place.moveOnly() || place.where() != Write.Where.LAST;
+        Key anchor = place.where() == Write.Where.BEFORE || place.where() == Write.Where.AFTER
+                ? place.anchor()
+                : Key.wrap(place.where().name().getBytes(StandardCharsets.US_ASCII));
+        mark(list, moves && hasRead.test(list.key) ? Mode.CHECKS : Mode.COMMUTES);
+        mark(new Name(list.share, list.key, place.element()), moves ? Mode.ALONE : Mode.COMMUTES);
+        mark(new Name(list.share, list.key, anchor), moves ? Mode.ALONE : Mode.COMMUTES);
+    }
+
     private void markFields(String share, Write update) {
         for (var fields = new ByteReader(update.carriedFields()); fields.hasMore(); fields.skipBytes()) {
             mark(new Name(share, update.key(), Key.wrap(fields.readBytes())), Mode.OVERWRITES);
         }
         if (update instanceof Write.Compute compute) {
             Program program = Program.decode(compute.program());
-            int[] sources = sourcesOfFields(program);
-            for (int i = 0; i < sources.length; i++) {
+            for (int i = 0; i < program.fields().size(); i++) {
                 var name = new Name(
                         share, update.key(), Key.wrap(program.fields().get(i).name()));
-                if ((sources[i] & (1 << i)) == 0) {
-                    mark(name, Mode.OVERWRITES);
-                } else {
-                    modes.putIfAbsent(name, Mode.COMMUTES);
+                switch (effectOn(i, program)) {
+                    case CONSTANT -> mark(name, Mode.OVERWRITES);
+                    case LOAD, PLUS -> markCommuting(name, Op.PLUS);
+                    case TIMES -> markCommuting(name, Op.TIMES);
+                    case MAX -> markCommuting(name, Op.MAX);
+                    case MIN -> markCommuting(name, Op.MIN);
+                    // Any other program commutes only with itself.
+                    default -> markCommuting(name, Key.wrap(compute.program()));
                 }
             }
         }
     }
 
-    /** Returns for each field a bit for every field on whose former value the program makes it rest. */
-    private static int[] sourcesOfFields(Program program) {
-        int[] sources =
-                IntStream.range(0, program.fields().size()).map(i -> 1 << i).toArray();
-        var stack = new ArrayDeque<Integer>();
+    private void markCommuting(Name name, Object way) {
+        Mode former = modes.putIfAbsent(name, Mode.COMMUTES);
+        if (former == Mode.COMMUTES && !way.equals(wayAt(name, former))) {
+            modes.put(name, Mode.ALONE);
+        } else if (!way.equals(Op.PLUS)) {
+            ways = ways.isEmpty() ? new HashMap<>(4) : ways;
+            ways.put(name, way);
+        }
+    }
+
+    /**
+     * Returns the one operator that the program applies to a field's former value. It is {@code CONSTANT} if the result does not rest on that
+     * value, {@code LOAD} if it is that value, and {@code STORE} if no one operator tells.
+     */
+    private static Op effectOn(int field, Program program) {
+        var effects = new Op[program.fields().size()];
+        Arrays.fill(effects, Op.CONSTANT);
+        effects[field] = Op.LOAD;
+        var stack = new ArrayDeque<Op>();
         for (Program.Instruction instruction : program.code()) {
             switch (instruction.op()) {
-                case CONSTANT -> stack.push(0);
-                case LOAD -> stack.push(sources[instruction.field()]);
-                case STORE -> sources[instruction.field()] = stack.pop();
+                case CONSTANT -> stack.push(Op.CONSTANT);
+                case LOAD -> stack.push(effects[instruction.field()]);
+                case STORE -> effects[instruction.field()] = stack.pop();
                 case RETURN -> stack.pop();
                 // What a comparison leaves on the stack is never used.
                 default -> {
-                    int right = stack.pop();
-                    stack.push(stack.pop() | right);
+                    Op right = stack.pop();
+                    stack.push(effectOf(instruction.op(), stack.pop(), right));
                 }
             }
         }
-        return sources;
+        return effects[field];
+    }
+
+    private static Op effectOf(Op op, Op left, Op right) {
+        if (right != Op.CONSTANT && (left != Op.CONSTANT || op == Op.MINUS)) {
+            return Op.STORE;
+        }
+        Op before = left == Op.CONSTANT ? right : left;
+        Op applied = op == Op.MINUS ? Op.PLUS : op;
+        if (before == Op.CONSTANT) {
+            return Op.CONSTANT;
+        }
+        return before == Op.LOAD || before == Op.OR_ELSE || before == applied ? applied : Op.STORE;
     }
 
     private void mark(Name name, Mode mode) {

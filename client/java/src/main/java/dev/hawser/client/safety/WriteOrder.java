@@ -7,11 +7,13 @@ import dev.hawser.client.safety.WriteMarks.Name;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Makes one thread's overlapping writes of an entry end as the last that was started (journal/decisions/client/order-of-writes.md).
  *
  * <p>Calls are numbered as they begin. Once a call's body has run, it has a <i>seat</i> in the <i>line</i> of each entry and field that it
- * writes, and keeps that until none of its attempts can commit any more. Two seats <i>clash</i> unless both commute. There are three rules.
+ * writes, and keeps that until none of its attempts can commit any more. Two seats <i>clash</i> unless they commute with each other.
+ * There are three rules.
  *
  * <ol>
  *   <li>A call is not sent while an earlier call has a seat that clashes with its own.
@@ -110,7 +113,9 @@ public final class WriteOrder<T> {
         private @Nullable WriteMarks firstMarks;
 
         private boolean mayBeOvertaken = true;
-        private boolean hasJoinedLate;
+
+        /** Where it has taken a seat after a later call was sent. */
+        private Set<Name> joinedLate = Set.of();
 
         private Place(long number, @Nullable T call) {
             this.number = number;
@@ -134,7 +139,10 @@ public final class WriteOrder<T> {
             firstMarks = firstMarks == null ? written : firstMarks;
             boolean isForgotten = number <= lastSettled.number;
             for (Seat seat : seats) {
-                hasJoinedLate |= (isForgotten || seat.isPassed()) && !known.modes.containsKey(seat.line.name);
+                if ((isForgotten || seat.isPassed()) && !known.modes.containsKey(seat.line.name)) {
+                    joinedLate = joinedLate.isEmpty() ? new HashSet<>() : joinedLate;
+                    joinedLate.add(seat.line.name);
+                }
             }
         }
 
@@ -146,12 +154,12 @@ public final class WriteOrder<T> {
         }
 
         /**
-         * Hears that the call will send nothing more, though what it has sent may still commit. It needs no seat at an entry that it has read,
-         * since a later write there makes it lose.
+         * Hears that the call will send nothing more, though what it has sent may still commit. It needs no seat at an entry that it has found,
+         * since a later write there makes it lose. It does where it has found none, since a delete leaves that read standing.
          */
-        public void endAsUnknown(Set<Name> entriesRead) {
+        public void endAsUnknown(Set<Name> entriesFound) {
             settle();
-            sit(marks.without(entriesRead));
+            sit(marks.without(entriesFound));
         }
 
         private void settle() {
@@ -187,9 +195,10 @@ public final class WriteOrder<T> {
         }
 
         public boolean isOvertaken() {
-            boolean isOvertaken = hasJoinedLate;
+            boolean isOvertaken = false;
             for (Seat seat : seats) {
-                isOvertaken |= seat.isPassed() && !seat.hasCoverAfter(seat.line.lastSent);
+                isOvertaken |= joinedLate.contains(seat.line.name)
+                        || (seat.isPassed() && !seat.hasCoverAfter(seat.line.lastSent));
             }
             return isOvertaken && mayBeOvertaken;
         }
@@ -203,7 +212,7 @@ public final class WriteOrder<T> {
         }
 
         private void sit(WriteMarks next) {
-            if (next.isBlind == marks.isBlind && next.modes.equals(marks.modes)) {
+            if (next.isBlind == marks.isBlind && next.modes.equals(marks.modes) && next.ways.equals(marks.ways)) {
                 return;
             }
             List<Seat> former = seats;
@@ -213,7 +222,7 @@ public final class WriteOrder<T> {
             marks = next;
             seats = next.isEmpty() ? List.of() : new ArrayList<>(next.modes.size());
             next.modes.forEach((name, mode) -> {
-                var seat = new Seat(this, lines.computeIfAbsent(name, Line::new), mode, next.isBlind);
+                var seat = new Seat(this, lines.computeIfAbsent(name, Line::new), mode, next);
                 seats.add(seat);
                 seat.line.add(seat);
             });
@@ -227,19 +236,25 @@ public final class WriteOrder<T> {
         final Place place;
         final Line line;
         final Mode mode;
+        final @Nullable Object way;
 
         /** Whether it may pass others, and be passed, under a cover. */
         boolean isLoose;
 
-        Seat(Place place, Line line, Mode mode, boolean isBlind) {
+        Seat(Place place, Line line, Mode mode, WriteMarks marks) {
             this.place = place;
             this.line = line;
             this.mode = mode;
-            isLoose = isBlind && mode == Mode.OVERWRITES;
+            way = marks.wayAt(line.name, mode);
+            isLoose = marks.isBlind && mode == Mode.OVERWRITES;
+        }
+
+        boolean commutesWith(@Nullable Object otherWay) {
+            return way != null && way.equals(otherWay);
         }
 
         boolean isPassed() {
-            return (mode == Mode.COMMUTES ? line.lastNotCommuting : line.lastSent) > place.number;
+            return (commutesWith(line.lastWay) ? line.lastUnlike : line.lastSent) > place.number;
         }
 
         @Nullable
@@ -247,10 +262,10 @@ public final class WriteOrder<T> {
             Crowd crowd = line.crowd;
             if (crowd == null) {
                 return null;
+            } else if (way != null) {
+                return valueOf(crowd.all.lowerEntry(crowd.firstOfAlike.floor(place.number)));
             }
-            TreeMap<Long, Seat> clashing = mode == Mode.COMMUTES
-                    ? crowd.notCommuting
-                    : isLoose && hasCoverAfter(place.number) ? crowd.notLoose : crowd.all;
+            TreeMap<Long, Seat> clashing = isLoose && hasCoverAfter(place.number) ? crowd.notLoose : crowd.all;
             return valueOf(clashing.lowerEntry(place.number));
         }
 
@@ -283,10 +298,13 @@ public final class WriteOrder<T> {
         @Nullable
         Crowd crowd;
 
-        /** The highest numbers among the calls that have been sent, and among those of them that do not commute. */
+        /** The highest numbers among the calls that have been sent, and among those of them that do not commute with the last. */
         long lastSent;
 
-        long lastNotCommuting;
+        long lastUnlike;
+
+        @Nullable
+        Object lastWay;
 
         /** The last call for whose sake it is among the {@link #remembered}, or 0. */
         long rememberedFor;
@@ -320,17 +338,18 @@ public final class WriteOrder<T> {
         void remove(Seat seat) {
             sole = null;
             if (crowd != null) {
-                crowd.all.remove(seat.place.number);
-                crowd.notCommuting.remove(seat.place.number);
-                crowd.notLoose.remove(seat.place.number);
+                crowd.remove(seat);
                 crowd = crowd.all.isEmpty() ? null : crowd;
             }
         }
 
         void onSent(Seat seat) {
-            lastSent = Math.max(lastSent, seat.place.number);
-            if (seat.mode != Mode.COMMUTES) {
-                lastNotCommuting = Math.max(lastNotCommuting, seat.place.number);
+            if (!seat.commutesWith(lastWay)) {
+                lastUnlike = Math.max(lastUnlike, Math.min(lastSent, seat.place.number));
+            }
+            if (seat.place.number >= lastSent) {
+                lastSent = seat.place.number;
+                lastWay = seat.way;
             }
             // Nothing passes a write that has gone alone, so that a short backlog stays in order and typed text does
             // not flicker.
@@ -349,6 +368,9 @@ public final class WriteOrder<T> {
         final TreeMap<Long, Seat> notCommuting = new TreeMap<>();
         final TreeMap<Long, Seat> notLoose = new TreeMap<>();
 
+        /** Those that commute, but not with the seat before them. */
+        final TreeSet<Long> firstOfAlike = new TreeSet<>();
+
         void add(Seat seat) {
             all.put(seat.place.number, seat);
             if (seat.mode != Mode.COMMUTES) {
@@ -356,6 +378,28 @@ public final class WriteOrder<T> {
             }
             if (!seat.isLoose) {
                 notLoose.put(seat.place.number, seat);
+            }
+            regroup(all.ceilingEntry(seat.place.number));
+            regroup(all.higherEntry(seat.place.number));
+        }
+
+        void remove(Seat seat) {
+            all.remove(seat.place.number);
+            notCommuting.remove(seat.place.number);
+            notLoose.remove(seat.place.number);
+            firstOfAlike.remove(seat.place.number);
+            regroup(all.higherEntry(seat.place.number));
+        }
+
+        private void regroup(Map.@Nullable Entry<Long, Seat> seat) {
+            if (seat == null || seat.getValue().way == null) {
+                return;
+            }
+            Map.Entry<Long, Seat> before = all.lowerEntry(seat.getKey());
+            if (before != null && seat.getValue().commutesWith(before.getValue().way)) {
+                firstOfAlike.remove(seat.getKey());
+            } else {
+                firstOfAlike.add(seat.getKey());
             }
         }
     }

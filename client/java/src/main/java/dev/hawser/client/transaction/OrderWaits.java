@@ -77,13 +77,9 @@ final class OrderWaits {
         resolver = new Alarm(loop, () -> List.copyOf(unresolved).forEach(Member::resolve));
     }
 
-    /** Gives a call its place, on the thread that starts it. A blocking call needs one only if an earlier call may be under way. */
-    @Nullable
-    Member begin(Call call, boolean blocks) {
+    /** Gives a call its place, on the thread that starts it. A blocking call needs one too, since it may end as unknown. */
+    Member begin(Call call) {
         WeakReference<Sequence> known = ofThread.get();
-        if (known == null && blocks) {
-            return null;
-        }
         Sequence sequence = known == null ? null : known.get();
         if (sequence == null) {
             sequence = new Sequence();
@@ -195,7 +191,7 @@ final class OrderWaits {
          */
         void endAsUnknown(TxId id, Submission attempt) {
             WriteMarks marks = place.marks();
-            place.endAsUnknown(attempt.readAndWritten.stream()
+            place.endAsUnknown(attempt.foundAndWritten.stream()
                     .map(entry -> new Name(entry.share.name(), entry.key))
                     .collect(Collectors.toSet()));
             onLeft(marks, false);

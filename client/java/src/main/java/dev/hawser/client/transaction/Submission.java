@@ -1,6 +1,7 @@
 package dev.hawser.client.transaction;
 
 import dev.hawser.RefusalReason;
+import dev.hawser.client.raw.KeyNames;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.safety.WriteMarks;
@@ -63,6 +64,9 @@ final class Submission {
     /** The single keys that it uses, by how. */
     final List<ShareKey> readAndWritten = new ArrayList<>(4);
 
+    /** Those of them that held an object. */
+    final List<ShareKey> foundAndWritten = new ArrayList<>(4);
+
     final List<ShareKey> onlyRead = new ArrayList<>(0);
     private final List<ShareKey> onlyWritten = new ArrayList<>(0);
 
@@ -118,7 +122,7 @@ final class Submission {
                 shares.add(touch.share);
                 noteKeys(touch, part);
                 if (isOrdered) {
-                    marks.add(touch.share.name(), part, touch.writer::hasRead);
+                    marks.add(touch.share.name(), part, touch.writer::hasRead, KeyNames.KEYS::contains);
                 }
             }
         }
@@ -312,8 +316,11 @@ final class Submission {
         for (Write write : part.writes()) {
             usesOnlySingleKeys &= !write.changesAnOrder();
             if (!write.changesAnOrder()) {
-                (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten)
-                        .add(new ShareKey(touch.share, write.key()));
+                var target = new ShareKey(touch.share, write.key());
+                (touch.writer.hasRead(write.key()) ? readAndWritten : onlyWritten).add(target);
+                if (touch.writer.hasFound(write.key())) {
+                    foundAndWritten.add(target);
+                }
             }
         }
         if (!touch.writer.conditions().isEmpty()) {

@@ -2,21 +2,29 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Expression;
 import dev.hawser.Outcome;
+import dev.hawser.SharedList;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionOptions;
 import dev.hawser.Update;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.world.Direction;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Overlapping writes of one entry from one connection end as the last, and a burst of them is not slowed to one for each round trip. */
 class TypedTextTest {
@@ -98,6 +106,94 @@ class TypedTextTest {
                         .count())
                 .isEqualTo(3_000);
         assertThat(textIn(story, page)).isEqualTo("3000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"insert", "move", "raise", "clamp"})
+    void aBacklogOfWritesThatCommuteGoesTogether(String kind) {
+        assertBacklogCommitsSoon(kind);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-backlog-of-list-inserts-or-moves-is-refused.md")
+    void soDoesOneOfMovesAfterOneAnchor() {
+        assertBacklogCommitsSoon("gather");
+    }
+
+    private static void assertBacklogCommitsSoon(String kind) {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient page = withNote(story);
+        SharedMap<String, Note> notes = page.share("share0").map("notes", Note.class);
+        SharedList<String> jobs = page.share("share0").list("jobs", String.class);
+        story.await(page.hawser()
+                .runAsync(tx -> IntStream.range(0, 600).forEach(job -> jobs.append(tx, "" + job, ""))));
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(25));
+        story.passMillis(2_000);
+        Expression edits = Expression.field("edits");
+
+        var calls = IntStream.range(0, 300)
+                .mapToObj(number -> page.hawser().runAsync(tx -> {
+                    switch (kind) {
+                        case "insert" -> jobs.insertAfter(tx, "" + number, "new" + number, "");
+                        case "move" -> jobs.moveBefore(tx, "" + (300 + number), "" + number);
+                        case "gather" -> jobs.moveAfter(tx, "" + number, "599");
+                        case "raise" -> notes.update(tx, "a", Update.set("edits", edits.max(number)));
+                        default ->
+                            notes.update(
+                                    tx, "a", Update.set("edits", edits.plus(1).min(100)));
+                    }
+                }))
+                .toList();
+        story.passMillis(2_000);
+
+        assertThat(calls).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md")
+    void keystrokesThatReadAnEntryWhichNobodyWritesKeepUpWithATypist() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient page = withNote(story);
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(150));
+        story.passMillis(2_000);
+        SharedMap<String, Note> notes = page.share("share0").map("notes", Note.class);
+
+        List<CompletableFuture<? extends Outcome<?>>> calls = new ArrayList<>();
+        for (int letters = 1; letters <= 120; letters++) {
+            String text = "x".repeat(letters);
+            calls.add(page.hawser().runAsync(tx -> {
+                var unused = notes.get(tx, "editor");
+                Way.SET.write(tx, notes, text);
+            }));
+            story.passMillis(125);
+        }
+
+        assertThat(calls).allMatch(call -> story.await(call) instanceof Outcome.Committed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/an-unknown-call-blocks-its-entry-while-another-group-is-lost.md",
+            withExceptions = AssertionError.class)
+    void anUnknownCallDoesNotBlockItsEntryWhileAnotherGroupIsLost() throws Exception {
+        var story = new Scenario(1, 3, 3);
+        String lost = story.shares.get(1);
+        SimulatedClient page = withNote(story);
+        SharedMap<String, Note> notes = page.share("share0").map("notes", Note.class);
+        story.leaderOf(lost).kill();
+        story.passMillis(6_000);
+        story.await(page.hawser().runAsync(tx -> Way.PUT.write(tx, notes, "healthy")))
+                .orThrow();
+        story.cluster.links().blackHole(page.name(), Direction.BOTH_WAYS);
+        var hasty = TransactionOptions.DEFAULT.withDeadline(Duration.ofMillis(300));
+        story.await(page.hawser().runAsync(hasty, tx -> Way.PUT.write(tx, notes, "first")));
+        story.cluster.links().reset(page.name());
+        story.passMillis(3_000);
+
+        var last = page.hawser().runAsync(tx -> Way.PUT.write(tx, notes, "last"));
+        story.passMillis(11_000);
+
+        assertThat(last.getNow(null)).isInstanceOf(Outcome.Committed.class);
     }
 
     private static SimulatedClient withNote(Scenario story) {
