@@ -6,3 +6,4 @@
 | "Each keystroke shows at once and stays" in `pending-orders.test.ts` | It has a third case | The two others are unchanged |
 | "A call that has ended as unknown" in `write-order.test.ts` | It has a second case, with a delete | The first is unchanged |
 | "A place outlives one wasted turn" in `kept-places.test.ts` | Its slot holds an object, since an unknown call that found none is now resolved before the next write | The turns and the expected ranks are the same |
+| The held fetch in `write-order.test.ts` | Its story is shared with an expected failure | It demands what it did, and the other test again demands that both calls commit |

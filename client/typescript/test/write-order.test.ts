@@ -6,9 +6,9 @@ import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
 
-test('updates of an unopened share end as the last though the first fetch of one is held up', async () => {
+async function updateTwiceWithFirstFetchHeld(share: string, heldMs: number) {
   const office = await cluster.connect();
-  const stored = (await office.create('order/fetch')).map<{ text: string }>('notes').withShape({ text: 'string' });
+  const stored = (await office.create(share)).map<{ text: string }>('notes').withShape({ text: 'string' });
   await office.transact((tx) => stored.put(tx, 'a', { text: '' }));
   let onHeld: (() => void) | undefined;
   const openSocket = (url: string) => {
@@ -31,13 +31,25 @@ test('updates of an unopened share end as the last though the first fetch of one
   const first = type('x');
   await held;
   const second = type('xy');
-  await Promise.race([second, sleep(1_000)]);
+  await Promise.race([second, sleep(heldMs)]);
   release();
   const [early, late] = await Promise.all([first, second]);
+  return { early, late, note: await office.transact((tx) => stored.get(tx, 'a')) };
+}
+
+test('updates of an unopened share end as the last though the first fetch of one is held up', async () => {
+  const { early, late, note } = await updateTwiceWithFirstFetchHeld('order/fetch', 1_000);
 
   expect(late.status).toBe('committed');
   expect('reason' in early ? early.reason : early.status).toMatch(/^(committed|tooSlow)$/);
-  expect(await office.transact((tx) => stored.get(tx, 'a'))).toEqual({ text: 'xy' });
+  expect(note).toEqual({ text: 'xy' });
+});
+
+// journal/bugs/an-update-whose-fetch-is-held-up-is-refused.md
+test.fails('and the one whose fetch is held up commits too', async () => {
+  const { early } = await updateTwiceWithFirstFetchHeld('order/fetch-both', 8_000);
+
+  expect(early.status).toBe('committed');
 });
 
 type Notes = SharedMap<string, { text: string; edits: number }>;
