@@ -299,6 +299,12 @@ The build, and the code as a whole.
 
 ## Runs
 
+### 0.7.0
+
+| Page | The question |
+|---|---|
+| [first-trials](runs/0.7.0/first-trials.md) | What did the testers of 0.6.0 and of the first fixes find, and which leads are left? |
+
 ### 0.6.0
 
 | Page | The question |

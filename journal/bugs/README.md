@@ -8,6 +8,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backlog whose last call fails can end out of order](a-backlog-whose-last-call-fails-ends-out-of-order.md) | a review | lost data | open |
 | [A continuous backup that is catching up erases its folder's quotas and colocations](a-backup-that-catches-up-forgets-quotas-and-colocations.md) | issue 78 | lost data | fixed |
 | [A blind TypeScript write undid a change of a field's type that it had not seen yet](a-blind-typescript-write-races-a-change-of-type.md) | 51 | lost data | fixed |
+| [A blocking call that had ended as unknown committed over the thread's next](a-blocking-call-that-ends-unknown-commits-over-the-next.md) | a tester | lost data | fixed |
 | [An old Java program's edit of a nested list gives one element's unknown fields to another](a-built-element-takes-the-fields-of-another.md) | none | lost data | fixed |
 | [A checkpoint cuts the log although the history's sync has failed](a-checkpoint-passes-a-failed-sync-of-the-history.md) | the simulation | lost data | fixed |
 | [A fetched checkpoint replaces the last log that has some commits](a-checkpoint-replaces-an-unrecorded-log.md) | K1 | lost data | fixed |
@@ -40,6 +41,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A job is taken unseen, in TypeScript](a-job-is-taken-unseen-in-typescript.md) | none | lost data | fixed |
 | [A copy by JSON into an empty collection turns an instant into text](a-json-copy-into-an-empty-collection-changes-types.md) | none | lost data | fixed |
 | [A Kotlin object loses the fields that a newer program has given it](a-kotlin-object-loses-new-fields.md) | none | lost data | fixed |
+| [After a recovery or a restore, a lapse can delete shares that had been opened](a-lapse-deletes-shares-that-an-earlier-cluster-had-opened.md) | none | lost data | fixed |
 | [The last of overlapping writes was dropped if it put back the old value](a-last-write-of-the-old-value-is-dropped.md) | a tester | lost data | fixed |
 | [Late news that a move was called off brings back a copy that a forced source has sealed](a-late-calling-off-revives-a-sealed-copy.md) | none | lost data | fixed |
 | [A delete that has given up strikes a share that HTTP has since created](a-late-delete-strikes-a-share-that-http-created.md) | none | lost data | fixed |
@@ -74,6 +76,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A frozen server wakes beside its stand-in, and both sides of a split confirm commits](a-replaced-run-wakes-and-counts.md) | K1 P1 | lost data | fixed |
 | [A call that skipped its write in a rerun left earlier writes unordered](a-rerun-that-skips-its-write-unorders-earlier-ones.md) | a tester | lost data | fixed |
 | [A restart believes a flush whose fsync had failed](a-restart-believes-a-failed-fsync.md) | R2 | lost data | fixed |
+| [A resumed continuous backup builds on a tail that is not durable](a-resumed-backup-builds-on-an-unsynced-tail.md) | issue 78 | lost data | fixed |
 | [A rollback without a witness goes unnoticed](a-rollback-without-a-witness.md) | K8 | lost data | open |
 | [On full disks, a second open gets a new consumer before its start is settled](a-second-open-gets-a-consumer-before-its-start-is-settled.md) | a review | lost data | fixed |
 | [A field that an update set and also returned was overtaken](a-set-that-its-update-also-returns-or-uses-is-overtaken.md) | a tester | lost data | fixed |
@@ -89,6 +92,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
+| [A TypeScript union hides a member's new field](a-typescript-union-hides-a-members-new-field.md) | none | lost data | open |
 | [In TypeScript, a last put of the old value was overtaken](a-typescript-write-of-the-old-value-is-overtaken.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
 | [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
@@ -115,6 +119,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Without times of birth, an old copy of a data folder passes](an-old-copy-passes-without-times-of-birth.md) | a review of the documents' caveats | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
+| [A call that had ended as unknown committed over a later delete](an-unknown-call-commits-over-a-later-delete.md) | a tester | lost data | fixed |
 | [A call that had ended as unknown committed over a later write](an-unknown-call-commits-over-a-later-one.md) | a review | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
 | [In an unopened share, a delete dropped unknown fields that its own transaction had moved there](an-unopened-share-forgets-a-record-that-an-update-moved.md) | none | lost data | fixed |
@@ -123,6 +128,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A computed update that changed nothing dropped a decimal's scale](an-update-that-changes-nothing-drops-a-scale.md) | a tester | lost data | fixed |
 | [An update that read its entry only in its rerun was overtaken](an-update-that-reads-in-its-rerun-is-overtaken.md) | a tester | lost data | fixed |
 | [An upgraded continuous backup gives up the history that was kept for it](an-upgraded-backup-gives-up-its-unread-history.md) | an-upgraded-backup-gives-up-its-unread-history | lost data | fixed |
+| [Another build can finish an interrupted `recover install`](another-build-finishes-an-interrupted-install.md) | issue 78 | lost data | fixed |
 | [`hawser changes` skips what it wrote into a pipe whose reader died](changes-skips-what-a-pipe-took.md) | K14 | lost data | fixed |
 | [Gateways and processes go on with a history that their group has lost](copies-go-on-with-a-lost-history.md) | V2 V3 V4 C9 | lost data | fixed |
 | [A deposed leader ends a move, and a server that still votes is removed](deposed-leader-ends-a-move.md) | H3 | lost data | fixed |
@@ -146,6 +152,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A group on old disks vouches for a share that a deletion then strikes](old-disks-vouch-for-a-share-that-is-being-deleted.md) | none | lost data | fixed |
 | [One entry in a share's `$imports` makes every later backup impossible to restore](one-entry-in-imports-makes-every-backup-unrestorable.md) | issue 78 | lost data | fixed |
 | [With one replica, a group that has just moved goes back to its old server's log](one-of-two-voters-loses-its-disk.md) | none | lost data | fixed |
+| [Overlapping computed updates of one field committed in the other order](overlapping-computed-updates-of-one-field-swap.md) | a tester | lost data | fixed |
 | [A moved record lost its unknown fields if `overwrite` filled its old key](overwrite-in-a-move-loses-unknown-fields.md) | a tester | lost data | fixed |
 | [A burst of patches to a large object costs every consumer commits](patches-of-a-large-object-cost-the-feed-commits.md) | a trial on real processes | lost data | fixed |
 | [Plain Java calls destroy data in silence](plain-java-calls-destroy-data.md) | none | lost data | fixed |
@@ -164,6 +171,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The last copy of commits that a group went on without is destroyed in silence](the-last-copy-of-lost-commits-is-destroyed.md) | R4 | lost data | fixed |
 | [Two histories of the directory mix, and one share's name opens another share](two-histories-of-the-directory-mix.md) | R5 K4 | lost data | fixed |
 | [A table of codes loses its first row, and MySQL's CSV keeps doubled backslashes](two-tables-that-were-still-misread.md) | none | lost data | fixed |
+| [Typed letters were lost if each keystroke also added to a counter](typed-letters-are-lost-if-the-call-also-adds-to-a-counter.md) | a tester | lost data | fixed |
 | [A field that saved each keystroke lost letters on a slow link](typed-letters-are-lost-on-a-slow-link.md) | a tester | lost data | fixed |
 | [TypeScript drops the entry of a nested map whose key is a negative zero](typescript-drops-a-map-entry-under-negative-zero.md) | none | lost data | fixed |
 | [In TypeScript, a moved record loses its unknown fields if `overwrite` fills its old key](typescript-overwrite-in-a-move-loses-unknown-fields.md) | 51 | lost data | fixed |
@@ -213,6 +221,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A key's constructor made Java list an entry under another's key](a-keys-constructor-makes-java-list-entries-that-it-cannot-reach.md) | none | wrong answer | fixed |
 | [Without `kotlin-reflect`, a Kotlin record lost its annotations and defaults](a-kotlin-record-without-reflect-ignores-its-annotations.md) | a tester | wrong answer | fixed |
 | [A Python copy that lags looks fresh, and `transact` returns without its own commit](a-lagging-python-copy-looks-fresh.md) | issue 77 | wrong answer | fixed |
+| [The lapse of an import kills the references that another has written](a-lapse-kills-another-imports-references-and-both-report-success.md) | none | wrong answer | fixed |
 | [One late commit makes a restore accept a moment that the backup has not reached](a-late-commit-makes-a-restore-accept-an-unreached-moment.md) | none | wrong answer | fixed |
 | [A late copy of an HTTP request removes a new consumer, or makes it skip commits](a-late-http-request-strikes-a-new-consumer.md) | issue 77 | wrong answer | fixed |
 | [A lease could end, in the order of commits, before its holder's last confirmed commit](a-lease-ends-before-its-holders-last-commit.md) | none | wrong answer | fixed |
@@ -241,6 +250,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A second pending append hides the first](a-pending-append-hides-the-one-before.md) | 51 | wrong answer | fixed |
 | [An optimistic transaction shows twice](a-pending-transaction-shows-twice.md) | 51 | wrong answer | fixed |
 | [`find` on an index that is not unique answers from a dropped index](a-plain-find-answers-from-a-dropped-index.md) | none | wrong answer | fixed |
+| [A request that failed got the status 200 if it accepted events](a-post-that-fails-gets-200-if-it-accepts-events.md) | none | wrong answer | fixed |
 | [A PostgreSQL dump without nulls is imported with changed texts](a-postgresql-dump-without-nulls-loses-quotation-marks.md) | none | wrong answer | fixed |
 | [Another's entry gives a broken lease back to its former holder](a-put-revives-a-broken-lease.md) | none | wrong answer | fixed |
 | [A Python snapshot that is sent to a worker process says that its keys are absent](a-python-snapshot-loses-keys-in-a-worker-process.md) | issue 77 | wrong answer | fixed |
@@ -268,6 +278,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a recovery with a loss, a continuous backup takes in torn commits](a-restored-moment-has-half-a-commit.md) | none | wrong answer | fixed |
 | [A restored moment lacks its unique index or an empty share](a-restored-moment-lacks-its-unique-index.md) | K18 | wrong answer | fixed |
 | [A resumed import in steps puts a moved container back](a-resumed-import-in-steps-puts-a-moved-container-back.md) | none | wrong answer | fixed |
+| [After a lapse, a repeated import reports success with dead references to its own share](a-resumed-import-reports-success-with-dead-references-to-its-own-share.md) | none | wrong answer | fixed |
 | [After an interrupted restore, a dead holder's lease never ends](a-resumed-restore-makes-a-lease-endless.md) | none | wrong answer | fixed |
 | [A continuous backup misses a rollback between its base and its first log](a-rollback-before-the-first-log-goes-unnoticed.md) | none | wrong answer | fixed |
 | [A second `onlyIf` on a field dropped the first](a-second-guard-on-a-field-drops-the-first.md) | a tester | wrong answer | fixed |
@@ -320,6 +331,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import changes the last digit of a long number](an-import-changes-the-last-digit-of-a-long-number.md) | none | wrong answer | fixed |
 | [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
+| [An import that was killed just after its shares had opened revives one that was archived](an-import-killed-after-its-shares-opened-revives-an-archived-share.md) | none | wrong answer | fixed |
 | [An import merges two queues that begin alike](an-import-merges-two-queues-that-begin-alike.md) | none | wrong answer | fixed |
 | [A CSV import stores 24.500 kg as 24.5, and addresses, days and times as numbers](an-import-misreads-numbers-in-csv.md) | none | wrong answer | fixed |
 | [An import adds its type of key to a map that an application has just filled with another](an-import-mixes-types-of-key.md) | none | wrong answer | fixed |
@@ -338,6 +350,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An update of an object that was newer than the copy stored what the constructor rejects](an-update-of-a-newer-object-stores-what-the-constructor-rejects.md) | none | wrong answer | fixed |
 | [An update stored what the record's constructor rejects](an-update-stores-what-nobody-can-read.md) | 61 | wrong answer | fixed |
 | [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
+| [`changes --from` gives the parts of an unfinished import, and the cluster never takes them back](changes-from-a-folder-gives-a-discarded-import-that-is-never-taken-back.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
@@ -354,6 +367,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [The pages of an HTTP listing show a container twice](http-pages-show-a-container-twice.md) | a tester | wrong answer | fixed |
+| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | open |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
@@ -380,6 +394,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [The example pages mix up the outcomes of their calls](the-example-pages-mix-up-outcomes.md) | a tester | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
+| [The PostgreSQL mirror begins an empty database amid the feed](the-mirror-begins-an-empty-database-amid-the-feed.md) | issue 78 | wrong answer | open |
 | [The PostgreSQL mirror ignores a deleted yard](the-mirror-keeps-the-containers-of-a-deleted-yard.md) | none | wrong answer | fixed |
 | [The PostgreSQL mirror keeps a deleted yard's container that had left its slot and come back](the-mirror-misses-a-container-that-came-back.md) | none | wrong answer | fixed |
 | [After a restore, an earlier moment is shown as empty](the-past-before-a-restore-is-made-up.md) | none | wrong answer | fixed |
@@ -413,8 +428,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [During an upgrade, a revocation by email address exits with 0 while the user still commits](a-revocation-by-email-succeeds-while-old-gateways-serve-on.md) | issue 78 | security | fixed |
 | [With full disks, `revoke` says that the gateways will record it, and a restart loses it](a-revocation-on-full-disks-is-said-to-hold-and-is-lost.md) | none | security | fixed |
 | [The history shows a share's readers a deleted share of that name](a-shares-readers-see-an-earlier-share-of-its-name.md) | a review of the documents' caveats | security | fixed |
+| [A token that may write the 256 oldest shares can fill the cluster](a-token-for-the-oldest-shares-fills-the-cluster.md) | none | security | open |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
+| [A withdrawn signing key counts again at a gateway that was down](a-withdrawn-key-counts-at-a-gateway-that-was-down.md) | issue 78 | security | open |
 | [If the source of keys fails, a withdrawn key works for a day or more](a-withdrawn-key-works-for-a-day.md) | issue 61 | security | fixed |
 | [By default, a writer of one share could fill the heaps](a-writer-of-one-share-can-fill-the-cluster.md) | none | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
@@ -516,9 +533,10 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [One packet of probes freezes a gateway's thread](a-packet-of-probes-freezes-a-gateway.md) | X15 | hang | fixed |
 | [A server's pause stalls the move of a share](a-pause-stalls-a-move.md) | seed 1000700118 | hang | fixed |
 | [In an unopened share, a Java body that drew a fresh key never committed](a-put-under-a-fresh-key-never-commits-unopened.md) | a tester | hang | fixed |
-| [A reader of all shares changed gateways, and its view stood still for 37 s](a-reader-of-all-shares-stands-still.md) | none | hang | open, without a test |
+| [A reader of all shares changed gateways, and its view stood still for 37 s](a-reader-of-all-shares-stands-still.md) | none | hang | partly fixed |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |
 | [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
+| [A restore locks its own operator out](a-restore-locks-its-operator-out.md) | issue 78 | hang | fixed |
 | [A share that has left for a group which a forced directory has lost is stuck](a-share-that-left-for-a-lost-group-is-stuck.md) | none | hang | fixed |
 | [While the provider of keys is silent, one client with an unknown key locks everybody out](a-silent-key-provider-locks-out-good-tokens.md) | none | hang | fixed |
 | [A stalled reader of the log hung a server, which stayed ready](a-stalled-log-reader-hangs-a-server-that-stays-ready.md) | none | hang | fixed |
@@ -553,6 +571,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [Optimistic edits of a long list freeze the page](optimistic-list-edits-freeze-the-page.md) | a tester | hang | fixed |
 | [Python's connection downloads its shares for ever](python-downloads-for-ever.md) | a trial | hang | fixed |
+| [Python waited for good on three refusals that would last](python-waits-for-good-on-a-lasting-refusal.md) | none | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
@@ -561,6 +580,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The cookbook's billing consumer stops for good at the first lease](the-cookbooks-feed-stops-at-a-lease.md) | a tester | hang | fixed |
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [Opening shares with one call each costs the square of their number in TypeScript](typescript-opens-cost-their-square.md) | a tester | hang | fixed |
+| [A backlog of inserts or moves in a list was refused](a-backlog-of-list-inserts-or-moves-is-refused.md) | a tester | broken promise | partly fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
@@ -588,6 +608,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process with a deep queue ran its bodies, and committed almost none](a-deep-queue-commits-nothing.md) | none | broken promise | fixed |
 | [A blind write that the leader denied could starve](a-denied-blind-write-starves.md) | 61 | broken promise | fixed |
 | [A drain during a rollout stops two of three servers](a-drain-during-a-rollout-stops-two-servers.md) | issue 78 | broken promise | fixed |
+| [`drain` says that a time keeper holds nothing](a-drained-time-keeper-is-said-to-hold-nothing.md) | issue 78 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
 | [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | open, without a test |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
@@ -611,6 +632,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process's calls on a hot share got its ordinary calls refused](a-hot-share-holds-up-ordinary-calls.md) | none | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
+| [A lapse leaves an import's changes to shares in use without its new shares](a-lapse-leaves-an-imports-changes-without-its-new-shares.md) | none | broken promise | open |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [An overloaded Java process ran every body, filled its heap and collapsed](a-late-loop-is-flooded-with-runs.md) | none | broken promise | fixed |
 | [A token that is renewed eight seconds late ends a Python connection for good](a-late-token-ends-pythons-connection-for-good.md) | issue 77 | broken promise | fixed |
@@ -628,6 +650,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A recovery with a loss ends the continuous backup](a-lossy-recovery-ends-the-continuous-backup.md) | none | broken promise | fixed |
 | [A lost group stops the history, the past and the feeds of all other groups' shares](a-lost-group-stops-the-history-of-other-shares.md) | K27 | broken promise | open |
 | [A process whose open shares are all lost cannot use healthy ones that are not open](a-lost-group-stops-work-on-unopened-shares.md) | none | broken promise | fixed |
+| [An open share is missing from every snapshot of the past, if a recovery has lost its import's last note](a-lost-last-note-hides-an-open-share-from-the-past.md) | none | broken promise | fixed |
 | [Measuring a slow link's round trip shrank its window](a-measurement-shrinks-a-slow-links-window.md) | none | broken promise | fixed |
 | [A merge stops a continuous backup for five seconds](a-merge-stops-the-continuous-backup-for-five-seconds.md) | none | broken promise | fixed |
 | [A move fails the writers of a busy share](a-move-fails-the-writers-of-a-busy-share.md) | K15 | broken promise | fixed |
@@ -640,6 +663,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [New shares are placed in a group that is down](a-new-share-goes-to-a-lost-group.md) | none | broken promise | fixed |
 | [A newcomer is passed during its second try](a-newcomer-is-passed-in-its-second-try.md) | none | broken promise | not reproduced |
 | [A note of the library stops a feed's consumer for good](a-note-stops-a-feeds-consumer.md) | none | broken promise | fixed |
+| [A `@Nullable` that is not kept at run time did not count, and the error said to add it](a-nullable-that-is-not-kept-does-not-count.md) | none | broken promise | fixed |
 | [A path that lost only its large packets failed every commit of a gateway](a-path-that-loses-large-packets-fails-every-commit.md) | none | broken promise | fixed |
 | [A pause of the process lets a Java write overtake an earlier, quick body](a-pause-lets-a-write-overtake-a-quick-body.md) | a tester | broken promise | fixed |
 | [A process does not move for a share that it is trying to open](a-process-does-not-move-for-an-open.md) | K35 | broken promise | fixed |
@@ -663,6 +687,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The renewal of a token waits behind a large upload](a-renewal-waits-behind-an-upload.md) | a tester | broken promise | open |
 | [An abort named no share and no key if its first answer was lost](a-repeated-no-names-no-key.md) | a tester | broken promise | partly fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | fixed |
+| [A restart made a share count a fifth more](a-restart-makes-a-share-larger.md) | none | broken promise | fixed |
 | [Behind a load balancer, a restarted gateway got no sessions back](a-restarted-gateway-stays-empty-behind-a-balancer.md) | none | broken promise | fixed |
 | [A restore's own copies fill its gateway](a-restore-fills-its-gateway.md) | none | broken promise | fixed |
 | [A restore puts all large shares into one group](a-restore-lumps-the-large-shares.md) | none | broken promise | fixed |
@@ -672,6 +697,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [While a once-restored cluster is upgraded, no consumer and no continuous backup can be begun](a-restored-cluster-makes-no-consumer-during-its-upgrade.md) | issue 78 | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A rollback to an older release's chart can stop a ready server while another is down](a-rollback-to-the-last-release-skips-the-charts-check.md) | issue 78 | broken promise | open, without a test |
+| [A running import lapses after its server restarts](a-running-import-lapses-after-its-server-restarts.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
 | [A seed of the simulation depended on the seeds before it](a-seed-depends-on-the-seeds-before-it.md) | K30, K32 | broken promise | fixed |
 | [A server that booted before its name resolved stayed down](a-server-that-boots-before-its-name-resolves-stays-down.md) | none | broken promise | fixed |
@@ -685,6 +711,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A stall of a second let a page's delete overtake its put](a-short-stall-lets-a-delete-overtake-its-put.md) | a tester | broken promise | fixed |
 | [A server that stalls for two seconds stops a restore or an import](a-short-stall-stops-a-restore.md) | none | broken promise | fixed |
 | [`status` says that all is well while a full disk leaves one second of history](a-shortened-history-goes-unreported.md) | a trial on real processes | broken promise | fixed |
+| [A slow call was refused for the note on a map's keys](a-slow-call-is-refused-for-the-note-of-a-maps-key.md) | a tester | broken promise | fixed |
+| [A slow call was refused though its rerun picked another entry](a-slow-call-is-refused-though-its-rerun-picks-another-entry.md) | a tester | broken promise | fixed |
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A slow name lookup outlasts Python's deadline](a-slow-name-lookup-outlasts-pythons-deadline.md) | issue 77 | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
@@ -703,6 +731,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A store's gateway kept whole copies that only shortcuts still held](a-store-keeps-copies-for-shortcuts.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
+| [A table forgets pages that are in use](a-table-forgets-pages-that-are-in-use.md) | none | broken promise | fixed |
 | [In TypeScript, a body cannot wait after it has written to an unopened share](a-take-beside-an-unopened-share-throws.md) | none | broken promise | fixed |
 | [A backup that is terminated leaves its unfinished file](a-terminated-backup-leaves-a-file.md) | none | broken promise | fixed |
 | [A transaction on many busy keys of an unopened share starved](a-transaction-loses-once-for-each-unopened-key.md) | a tester | broken promise | partly fixed |
@@ -741,10 +770,13 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | open |
 | [Calls that ran out of time on an overloaded entry were aborted as conflicts](an-overloaded-entry-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
 | [An undeployed web application stayed in memory](an-undeployed-application-stays-in-memory.md) | a rerun of earlier cases | broken promise | fixed |
+| [An unknown call blocks its entry while another group is lost](an-unknown-call-blocks-its-entry-while-another-group-is-lost.md) | a tester | broken promise | open |
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [An update stored an added field at its default](an-update-stores-an-added-field-at-its-default.md) | none | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
+| [An update whose fetch is held up is refused](an-update-whose-fetch-is-held-up-is-refused.md) | a tester | broken promise | open |
+| [An upgrade can fill a cluster that has very many tiny shares](an-upgrade-fills-a-cluster-of-tiny-shares.md) | none | broken promise | open |
 | [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
@@ -773,6 +805,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [Each gateway fetches the key set every second, even when told to wait](key-polling-ignores-a-rate-limit.md) | issue 61 | broken promise | fixed |
+| [Keystrokes that require a lease are refused on a slow link](keystrokes-under-a-lease-are-refused-on-a-slow-link.md) | a tester | broken promise | open |
 | [Large blind commits over HTTP conflicted with each other](large-blind-http-commits-conflict.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
@@ -799,6 +832,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Outcomes expire while half of the stores are away](outcomes-expire-while-half-of-the-stores-are-away.md) | a tester | broken promise | fixed |
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
+| [Python called a known commit unknown, and dropped its result](python-calls-a-known-commit-unknown.md) | none | broken promise | fixed |
 | [Python 3.13 refuses the authority that the manual makes](python-refuses-the-documented-authority.md) | issue 61 | broken promise | fixed |
 | [Python stays with a frozen gateway](python-stays-with-a-frozen-gateway.md) | none | broken promise | fixed |
 | [A Python commit whose upload takes more than 13 s never gets through](pythons-large-commit-never-crosses-a-slow-link.md) | issue 77 | broken promise | fixed |
@@ -821,10 +855,11 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The status hid a gateway's cut paths](status-hides-a-gateways-cut-paths.md) | none | broken promise | fixed |
 | [The status said that all was well while a server was stopping](status-is-well-while-a-server-shuts-down.md) | none | broken promise | fixed |
 | [The status said that all was well of a disk too slow to commit on](status-is-well-with-a-slow-disk.md) | none | broken promise | fixed |
+| [The status says that all is well of a disk whose syncs take 0.8 s](status-is-well-with-syncs-of-800-ms.md) | none | broken promise | open |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
-| [On busy hosts the port falls into an abort storm](the-abort-storm.md) | K23 | broken promise | open, without a test |
+| [On busy hosts the port falls into an abort storm](the-abort-storm.md) | K23 | broken promise | partly fixed |
 | [The chart gives its servers no zones, and more history than their volumes hold](the-chart-gives-no-zones-and-too-much-history.md) | issue 78 | broken promise | fixed |
 | [The chart lets an upgrade stop a cluster that has one cut path](the-charts-rollout-stops-a-cluster-with-one-cut-path.md) | issue 78 | broken promise | fixed |
 | ["Pull the cable" does not always cut the console off](the-consoles-cable-misses-the-session.md) | none | broken promise | fixed |

@@ -328,10 +328,12 @@ public final class ObjectEditor implements Workspace {
     void append(byte[] array, int keyStart, int keyEnd, long time, int from, int to, int moreBytes) {
         int length = Page.recordBytes(keyEnd - keyStart, to - from);
         int needed = Page.bytesFor(length);
-        if (needed + Page.bytesToLeaveIn(page) <= Page.gapBytes(page)) {
+        // A gap that holds no whole record would only be counted.
+        int bytesToLeave = Page.bytesToLeaveIn(page) / needed * needed;
+        if (needed + bytesToLeave <= Page.gapBytes(page)) {
             own();
         } else {
-            if (Page.gapBytes(page) > page.length / 8 + Page.bytesToLeaveIn(page)) {
+            if (Page.gapBytes(page) > page.length / 32 + bytesToLeave) {
                 install(part(Page.bound(page), 0, Page.count(page)), page);
             }
             // A page that starts full would be split by its first new key.

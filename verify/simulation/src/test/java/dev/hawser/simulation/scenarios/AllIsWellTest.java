@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While the restart of some server would fail calls, the status and the probes say so, and they do not for long afterwards. */
 class AllIsWellTest {
@@ -35,6 +36,16 @@ class AllIsWellTest {
         }
         story.passMillis(3_500);
         assertWell();
+    }
+
+    /** With several groups, a restart beside such a disk fails calls. */
+    @Test
+    @ExpectedToFail("journal/bugs/status-is-well-with-syncs-of-800-ms.md")
+    void aDiskWhoseSyncsTakeLessThanASecondIsNamedToo() {
+        SimulatedServer slow = follower();
+        syncSlowly(slow, 750, 8);
+
+        assertThat(operator.status().problems()).anyMatch(text -> text.contains("disk of server " + slow.id()));
     }
 
     @Test

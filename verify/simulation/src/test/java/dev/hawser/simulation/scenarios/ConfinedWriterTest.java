@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without any quota, a token for one share cannot stop the others from growing, and a cluster's only tenant can still use all of it. */
 class ConfinedWriterTest {
@@ -49,6 +50,17 @@ class ConfinedWriterTest {
     @ValueSource(strings = {"write:*", "write:share*", "admin:*"})
     void theOnlyTenantMayFillOneShare(String grant) {
         assertThat(fill(grant, false).reason()).isEqualTo(RefusalReason.CLUSTER_FULL);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-token-for-the-oldest-shares-fills-the-cluster.md")
+    void aTokenForAllTheOldSharesLeavesRoomForALaterOne() {
+        for (int number = 0; number < 256; number++) {
+            story.await(office.hawser().createAsync(List.of("share/" + number)));
+        }
+        story.await(office.hawser().createAsync(List.of("later")));
+
+        assertThat(fill("write:share*", false).reason()).isEqualTo(RefusalReason.QUOTA);
     }
 
     @Test

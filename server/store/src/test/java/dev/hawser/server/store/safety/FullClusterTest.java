@@ -8,13 +8,16 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Command;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What passes in a batch whose leader has found some server's heap full. */
 class FullClusterTest {
@@ -93,6 +96,18 @@ class FullClusterTest {
         group.commit(group.attempt(new Change.Delete(FREE_SLOT)));
         group.apply(new Command.Forget(0, 0, group.state().last()));
         assertThat(group.state().share(ScriptedGroup.SHARE).leastBytes()).isEqualTo(before);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/an-upgrade-fills-a-cluster-of-tiny-shares.md")
+    void noRoomIsSetAsideForALogOfASharesOwnStructures() {
+        var heap = new Heap(1 << 30, false, 0);
+        Heap.Use use = group.state().heapUse();
+        heap.noteReplica(1, use);
+        long ownBytes = (long) ShareObjects.OWN_BYTES * group.state().shareCount();
+        long loggedBytes = use.objectBytes() - ownBytes + use.historyBytes();
+
+        assertThat(heap.report().dataBytes()).isLessThanOrEqualTo(ownBytes + loggedBytes * 3 / 2);
     }
 
     private List<@Nullable Vote> whileFull(Attempt... attempts) {
