@@ -46,7 +46,7 @@ Nobody was raced within the time that it had asked for, and a loser asked for tw
 | The same with the least of the last three round trips | 7.98 | 2.21 | 544 |
 | **With those three if they agree, and else the quickest** | **7.72** | 2.25 | 536 |
 
-We chose the last, as only the client knows what is its body, what is distance, and what is a spell. We had first built the quickest round trip alone. Four stories then failed, as a link that had become longer for good lost two turns in every call. A call that needs over 50 ms even at its best is too dear to run in vain, and asks as before. So does one in several shares, whose lease may get no slack. From the third turn on the lease doubles, so a slow process still gets its turn.
+We chose the last, as only the client knows what is its body, what is distance, and what is a spell. We had first built the quickest round trip alone. Four stories then failed, as a link that had become longer for good lost two turns in every call. A call that needs over 50 ms even at its best is too dear to run in vain, and asks as before. So does one in several shares, whose lease may get no slack. From the third turn on the lease doubles, so a slow process still gets its turn. A second try [counts as the first of the two](../../bugs/a-newcomer-is-passed-in-its-second-try.md).
 
 In `ThreeHopsTest`'s stutter, over six sequences of stalls and with the quickest round trip, the handoff rises by 4.6 to 7.0%, where it rose by 6.2 to 10.2%. The least served writer has 0.77 to 0.81 of the most served one's commits, and had 0.78 to 0.81. That cannot rise much, as a process that is stopped for a fifth of the time starts no call then.
 
