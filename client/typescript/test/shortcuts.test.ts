@@ -745,3 +745,24 @@ test('a quick call lets itself be raced twice on a hot key before it asks for mo
 
   expect(leasesMicros).toEqual([10_000, 10_000, 20_000, 40_000]);
 });
+
+test('a call that has had a second try lets itself be raced only once', async () => {
+  const { hawser, gateway, leader, shares } = await hotYard();
+  const slots = shares[0]!.map<string>('slots');
+  const key = putSlot('other', '').key;
+  const hintOfKey = () => wire.hotKey(YARD, key, 'leader:1');
+  void hawser.tryTransact((tx) => slots.put(tx, 'other', `${slots.get(tx, 'other')}!`));
+  await pass(0);
+  await gateway.say(end(200), wire.lostOn(gateway.take('submit'), YARD, key));
+  await gateway.say(hintOfKey(), wire.lostOn(gateway.take('submit'), YARD, key));
+
+  const leasesMicros: number[] = [];
+  while (leasesMicros.length < 3) {
+    const ask = leader.take('askTurn');
+    leasesMicros.push(ask.leaseMicros);
+    await leader.say(hintOfKey(), wire.granted(ask));
+    await leader.say(wire.lostOn(leader.take('submit'), YARD, key));
+  }
+
+  expect(leasesMicros).toEqual([10_000, 20_000, 40_000]);
+});

@@ -13,7 +13,7 @@ const FOR_EVER_MS = 365 * 24 * 3_600_000;
 const MAX_SHORTCUT_BYTES = 64 << 10;
 /** A call that would ask for a longer lease is too likely to lose again, and too dear to run again in vain. */
 const QUICK_LEASE_MS = 5 * TUNING.spareLeaseMs;
-/** For so many turns on a hot key, a quick call asks for no more than it needs at its best. */
+/** For so many turns on a hot key, a quick call asks for no more than it needs at its best. A second try counts as one. */
 const HOPEFUL_TURNS = 2;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. It asks by a shortcut where there is one. */
@@ -218,7 +218,8 @@ export class Turn {
     const atBestMs = this.#bodyMs + this.#wayWith(this.calls.connection.probes.bestRoundTripMs);
     // Only a turn in one group gets the leader's slack, which saves it when all its rivals are slow too.
     const mayBeRaced = this.#claims.every(({ share }) => share === this.#hotKey?.share);
-    if (mayBeRaced && this.#turnsUsed < HOPEFUL_TURNS && atBestMs <= QUICK_LEASE_MS) return atBestMs;
+    const racesLost = this.#turnsUsed + (this.#hasTriedWithout ? 1 : 0);
+    if (mayBeRaced && racesLost < HOPEFUL_TURNS && atBestMs <= QUICK_LEASE_MS) return atBestMs;
     // The stall that has lost the turn may be in the measures too, and must not count twice.
     return Math.max(this.#bodyMs + this.#wayMs, 2 * Math.min(this.#usedLeaseMs, this.#limitMs));
   }
