@@ -62,6 +62,7 @@ These were seen once or only read, and none has been isolated. Some may have gon
 - For 2 s after a token expires, a request on a kept connection hangs for 10 s and gets 503.
 - After a restore into 0.6.0, a Python connection that knows its cluster may take each answer for a proxy's.
 - `revoke` of the operator's own token takes effect, but exits with 1.
+- A consumer that was made in a lost site's last two seconds is not restored. Its stored position is then refused, but without the position at which the new history begins.
 - A backup with 4,096 revocations may not restore without `--keep-tokens`.
 - `recover install` moves the fetched keys away, so a recovery during the provider's outage lets nobody in.
 - A backup of 0.6.0 with many small shares may not fit into new servers of the same size.

@@ -62,8 +62,10 @@ class LostSiteMirrorTest {
                 Statement sql = database.createStatement()) {
             try (var site = TestCluster.start(secured(ClusterPlan.servers(1).groups(2)))) {
                 Hawser planner = connect(site);
-                Process follower = follow(site, backup);
+                // A backup may lack the last two seconds, so the mirror's consumer must not be made in those.
                 Process mirror = startMirror(site);
+                awaitRows(0, sql);
+                Process follower = follow(site, backup);
                 move(planner, 1);
                 awaitRows(1, sql);
                 if (!isAhead) {

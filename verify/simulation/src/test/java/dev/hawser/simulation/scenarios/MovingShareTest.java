@@ -323,7 +323,8 @@ class MovingShareTest {
         move(TARGET);
         story.passMillis(1_500);
 
-        assertThat(dataBytes()).isBetween(before, before * 11 / 10);
+        // A share that has been loaded has smaller gaps in its pages than one that has been written.
+        assertThat(dataBytes()).isBetween(before * 95 / 100, before * 105 / 100);
     }
 
     private static boolean isStepOfAMove(Message message) {
