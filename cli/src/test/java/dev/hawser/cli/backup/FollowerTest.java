@@ -140,6 +140,24 @@ class FollowerTest {
     }
 
     @Test
+    void aConsumerThatIsMadeWhileItRunsIsLogged() throws Exception {
+        try (var cluster = TestCluster.start(1)) {
+            var hawser = (HawserClient) cluster.connect();
+            var watch = new DirectoryWatch(hawser, new BackupConsumer(hawser.feeds(), folder));
+            Increment increment = MadeUpFolder.commit(1, 1).increment();
+            await(() -> watch.complete(increment, 0).consumers() != null);
+
+            hawser.createFeed("billing", "yard/*");
+
+            await(() -> {
+                var logged = watch.complete(increment, 0).consumers();
+                return logged != null
+                        && logged.stream().anyMatch(each -> each.name().equals("billing"));
+            });
+        }
+    }
+
+    @Test
     void theEmptyListsThatTheLastReleaseLoggedWhileCatchingUpEraseNothing() throws IOException {
         var colocations = new Colocations(List.of(new Colocation("port", List.of("yard/*"), 0)));
         var quotas = new Quotas(List.of(new Quota("yard/*", false, 1 << 20, 0, 0, 0)));
