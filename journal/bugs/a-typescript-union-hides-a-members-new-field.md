@@ -1,15 +1,17 @@
 # A TypeScript union hides a member's new field
 
-Reports: none. Harm: lost data. State: open.
+Reports: none. Harm: lost data. State: fixed.
 
 **Found by** a tester who read the client.
 
-**How it showed.** A newer program added `minutes` to a union's member `Lift`, and its member `Pause` already had a field of that name. An older TypeScript program put a `Lift` that it had built, and the field was dropped without an error. A spread and an `update` keep it.
+**How it showed.** A newer program added `minutes` to a union's member `Lift`, and its member `Pause` already had a field of that name. An older TypeScript program put a `Lift` that it had built, and the field was dropped without an error. A spread and an `update` kept it.
 
-**Cause.** A union's shape lists the fields of all its members, so that field counts as known. HTTP's `knows` is such a list too.
+**Cause.** A union's shape listed the fields of all its members, so that field counted as known. HTTP's `knows`, which Python uses, was such a list too.
 
-**What is left.** Nothing in a shape tells this put from one that removes an optional field on purpose. A fix needs a shape for each member, chosen by `$type`, in the client and in the tree of known fields that the leader is given. We have not tried that.
+**Fix.** Both now list the fields under each member's name, and the leader is given the tree of a sealed type, as by Java. A shape that lists them together still reads, appends and updates. It is refused where it replaces or removes a record, unless all its fields are scalars that every member has. Over HTTP, only the names under a record's own `$type` count, and the 400 prints them.
 
-**For users.** If you add a field to one member of a sealed interface while older TypeScript programs write it, give the field a name that no other member has.
+**What else was weighed.** Refusing only a put that drops a field of the same member would have kept more old programs running. But a delete beside a rebuilt copy loses the field too, and the refusal would depend on the data, and so come in production.
 
-**Test.** "A field that a newer program has added to one member of a union" in `missing-fields.test.ts`, which is expected to fail.
+**Cost.** Programs that replace or remove the records of a union must change their shape or their `knows`. A union's record is searched once more for its `$type` when it is read, and its put has a guard in place of a `Replace`. Other records pay one test of their layout, and over HTTP one search of their fields' names.
+
+**Test.** `unions.test.ts`, which tries every way for two members to share three names, the last test of `missing-fields.test.ts`, and `SealedRecordsTest`.

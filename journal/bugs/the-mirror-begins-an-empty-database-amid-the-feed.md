@@ -1,15 +1,15 @@
 # The PostgreSQL mirror begins an empty database amid the feed
 
-Reports: issue 78. Harm: wrong answer. State: open.
+Reports: issue 78. Harm: wrong answer. State: fixed.
 
 **Found by** the tester of the clients, by reading.
 
 **How it showed.** With a new database and its old consumer, the mirror began at the acknowledged position, and said nothing of the earlier moves.
 
-**Cause.** An empty database takes the consumer's position as its first.
+**Cause.** An empty database took the consumer's position as its first.
 
-**What is left.** The mirror cannot tell a consumer that has served another database from one that was created for this one, by an operator or by a run that was killed at once. A refusal would stop those too.
+**Fix.** A mirror whose database has no tables removes a consumer that it finds, and creates it anew, at the oldest commit. So it need not know whom that consumer has served. A mirror of another database that shares the consumer loses nothing, as it goes by its own position.
 
-**For users.** The example mirror gives an empty database only the moves after its consumer's position. Remove the consumer `mirror` first, so that it begins at the oldest commit.
+**Cost.** One query at each start.
 
-**Test.** `MirrorTest.anEmptyDatabaseGetsTheMovesThatTheConsumerHasAcknowledgedOrIsRefused` is expected to fail.
+**Test.** `MirrorTest.anEmptyDatabaseGetsTheMovesThatTheConsumerHasAcknowledged`.

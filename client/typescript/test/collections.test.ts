@@ -49,7 +49,7 @@ test('both clients share sealed types, and keys that are records', async () => {
   type Job = { $type: 'Lift'; box: string } | { $type: 'Pause'; minutes: number };
   const jobs = share
     .map<Job, [day: string, crane: number]>('jobs', 'tuple')
-    .withShape({ $type: 'string', box: 'string?', minutes: 'number?' });
+    .withShape({ $type: { Lift: { box: 'string' }, Pause: { minutes: 'number' } } });
   expect([...jobs.scan(hawser.snapshot())]).toEqual([[['2027-01-05', 300], { $type: 'Lift', box: 'X' }]]);
 
   await hawser.transact((tx) => jobs.put(tx, ['2027-01-05', 300], { $type: 'Pause', minutes: 5 }));

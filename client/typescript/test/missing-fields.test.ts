@@ -161,19 +161,16 @@ describe('an integer overflows at 2^53', () => {
 });
 
 // journal/bugs/a-typescript-union-hides-a-members-new-field.md
-test.fails(
-  'a field that a newer program has added to one member of a union is kept, though another member has its name',
-  () => {
-    type Job = { $type: 'Lift'; crane: string } | { $type: 'Pause'; minutes: number };
-    const { local, stored } = storing({ a: { $type: 'Lift', crane: 'QC1', minutes: 5 } });
-    const jobs = local.share.map<Job>('boxes').withShape({ $type: 'string', crane: 'string?', minutes: 'number?' });
+test('a field that a newer program has added to one member of a union is kept, though another member has its name', () => {
+  type Job = { $type: 'Lift'; crane: string } | { $type: 'Pause'; minutes: number };
+  const { local, stored } = storing({ a: { $type: 'Lift', crane: 'QC1', minutes: 5 } });
+  const jobs = local.share.map<Job>('boxes').withShape({ $type: 'string', crane: 'string?', minutes: 'number?' });
 
-    try {
-      local.run((tx) => jobs.put(tx, 'a', { $type: 'Lift', crane: 'QC2' }));
-    } catch (refusal) {
-      expect(refusal).toBeInstanceOf(MappingError);
-    }
+  try {
+    local.run((tx) => jobs.put(tx, 'a', { $type: 'Lift', crane: 'QC2' }));
+  } catch (refusal) {
+    expect(refusal).toBeInstanceOf(MappingError);
+  }
 
-    expect(stored().a).toMatchObject({ minutes: 5 });
-  },
-);
+  expect(stored().a).toMatchObject({ minutes: 5 });
+});

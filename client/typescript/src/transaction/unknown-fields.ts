@@ -7,7 +7,7 @@ import { isNew, markOf, meetRecord, type Origin, OUTDATED, type PlainRecord, pla
 import { missingField } from '../values/missing-fields.js';
 import { valueIn } from '../values/objects.js';
 import { describeShape, walk } from '../values/parts.js';
-import type { Layout } from '../values/shape.js';
+import { type Layout, TYPE_FIELD, UNION_EXAMPLE } from '../values/shape.js';
 import { decodeValue, encodeContent, type Position, topOf } from '../values/values.js';
 import { FIRST_VERSION_WITH_KNOWN_FIELDS, type Guard, type Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
@@ -155,9 +155,17 @@ export function judgeRecord(
 
 export function requireInShape(site: Site, at: Position, name: Key): void {
   if (at.layout?.fields?.has(name) !== false) return;
+  if (at.layout.isOfUnion && !at.layout.fields.has(TYPE_FIELD))
+    throw refusalAt(
+      site,
+      `The union${whereIs(at)} has no member with this $type. One of a newer program travels only unchanged.`,
+    );
   throw refusalAt(
     site,
     `The shape${whereIs(at)} has no field '${textOfKey(name)}'. Correct the name, or add it to the shape. ` +
+      (at.layout.isOfUnion
+        ? "To update a field that not all members have, name one, as in onlyIf: { $type: 'Lift' }. "
+        : '') +
       'A field of a newer program travels only unchanged, in the record that you read or a spread of it, and not in a clone.',
   );
 }
@@ -171,6 +179,13 @@ export function missingShape(site: Site, values: readonly Uint8Array[]): Error {
       "your program knows. 'any' turns off the checks that keep other programs' fields.",
   );
 }
+
+export const mixedMembers = (site: Site): Error =>
+  refusalAt(
+    site,
+    `The shape of '${site.collection}' lists the fields of all a union's members together, so it cannot tell one that a newer program has added to a member. ` +
+      `To replace or remove such a record, list the fields of each, as in ${UNION_EXAMPLE}.`,
+  );
 
 const unknownIn = ({ unknown }: Pick<Origin, 'unknown'>): string =>
   Array.from(readFields(bytesOfKey(unknown)).keys(), (name) => `'${textOfKey(name)}'`).join(', ');

@@ -1,10 +1,7 @@
 import { type Fields, readFields } from '../kernel/fields.js';
 import { type Key, textOfKey } from '../kernel/keys.js';
-import { type Layout, nameOf } from './shape.js';
+import { type Layout, nameOf, TYPE_FIELD } from './shape.js';
 import { KINDS, Tag } from './tags.js';
-
-/** Names the record of a union's member, and so holds no other field's value. */
-const TYPE_FIELD = '$type';
 
 /** What a missing number or boolean is read as, unless it is optional. Java leaves out an added field that has this value. */
 export const ZEROS: Readonly<Partial<Record<Layout['kind'], unknown>>> = { number: 0, bigint: 0n, boolean: false };

@@ -4,7 +4,7 @@ import { type Key, keyOfText, sameBytes } from '../kernel/keys.js';
 import { describeKey } from './collection-keys.js';
 import { markingAll, placeOf } from './marks.js';
 import { isReadForMissing } from './missing-fields.js';
-import { type Layout, layoutOfField } from './shape.js';
+import { type Layout, layoutOfField, layoutOfMember, TYPE_FIELD } from './shape.js';
 import { decodeValue, encodeContent, encodeValue, fieldsIn, isRecord, recordOf, Tag } from './values.js';
 
 /** A value that is no record is stored as the one field with this name. So is a record that has such a field itself. */
@@ -85,9 +85,11 @@ function withoutUnknownFields(value: unknown, layout: Layout | undefined): unkno
   if (value instanceof Set) return new Set(Array.from(value, element));
   if (value instanceof Map) return new Map(Array.from(value, ([key, item]) => [key, element(item)]));
   if (!isRecord(value) || !layout?.fields) return value;
+  const record = layout.members ? layoutOfMember(layout, value[TYPE_FIELD]) : layout;
+  if (record.isOfUnion && record.fields!.size === 0) return value;
   return Object.fromEntries(
     Object.entries(value).flatMap(([name, field]) => {
-      const known = layoutOfField(layout, keyOfText(name));
+      const known = layoutOfField(record, keyOfText(name));
       return known ? [[name, withoutUnknownFields(field, known)]] : [];
     }),
   );

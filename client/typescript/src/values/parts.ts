@@ -1,7 +1,19 @@
 import type { Fields } from '../kernel/fields.js';
-import { textOfKey } from '../kernel/keys.js';
+import { type Key, textOfKey } from '../kernel/keys.js';
 import { Reader } from '../kernel/reader.js';
-import { atElement, atField, atKey, decodeValue, fieldsIn, hasParts, KINDS, type Position, Tag } from './values.js';
+import { layoutOfMember, TYPE_FIELD } from './shape.js';
+import {
+  atElement,
+  atField,
+  atKey,
+  decodeValue,
+  fieldsIn,
+  hasParts,
+  KINDS,
+  memberNameIn,
+  type Position,
+  Tag,
+} from './values.js';
 
 /** Damaged bytes have no contents, so that their object can still be replaced or deleted. */
 export function contentsOf(value: Uint8Array): [Fields?, Uint8Array[]?] {
@@ -22,6 +34,7 @@ export function walk(
 ): void {
   if (!hasParts(value)) return visit(value, at);
   const [fields, parts] = contentsOf(value);
+  if (fields && at.layout?.members) at = { ...at, layout: layoutOfMember(at.layout, memberNameIn(fields)) };
   visit(value, at, fields);
   fields?.forEach((field, name) => walk(field, atField(at, name), visit));
   parts?.forEach((part, i) => walk(part, value[0] === Tag.map && i % 2 === 0 ? atKey(at) : atElement(at), visit));
@@ -35,13 +48,13 @@ export function describeShape(values: readonly Uint8Array[]): string {
   if (kinds.size !== 1) return "'any'";
   if (kind === 'record') {
     const records = values.flatMap((value) => contentsOf(value)[0] ?? []);
-    const fields = [...new Set(records.flatMap((record) => [...record.keys()]))].map((name) => {
-      const [text, found] = [textOfKey(name), records.flatMap((record) => record.get(name) ?? [])];
-      const shape = describeShape(found);
-      const isOptional = found.length < records.length && shape !== "'any'";
-      return `${/^[a-z_$][\w$]*$/i.test(text) ? text : JSON.stringify(text)}: ${isOptional ? shape.replace(/'$/, "?'") : shape}`;
+    const types = [...new Set(records.map(memberNameIn))];
+    if (types.length === 0 || types.includes(undefined)) return describeRecords(records);
+    const members = types.map((type) => {
+      const ofType = records.filter((record) => memberNameIn(record) === type);
+      return `${asProperty(type!)}: ${describeRecords(ofType, TYPE_FIELD)}`;
     });
-    return `{ ${fields.join(', ')} }`;
+    return `{ ${TYPE_FIELD}: { ${members.join(', ')} } }`;
   }
   if (kind === 'collection') {
     const partsOf = (areKeys: boolean) =>
@@ -55,3 +68,16 @@ export function describeShape(values: readonly Uint8Array[]): string {
     ? "'bigint'"
     : `'${kind}'`;
 }
+
+function describeRecords(records: readonly Fields[], leftOut?: Key): string {
+  const names = [...new Set(records.flatMap((record) => [...record.keys()]))].filter((name) => name !== leftOut);
+  const fields = names.map((name) => {
+    const found = records.flatMap((record) => record.get(name) ?? []);
+    const shape = describeShape(found);
+    const isOptional = found.length < records.length && shape !== "'any'";
+    return `${asProperty(textOfKey(name))}: ${isOptional ? shape.replace(/'$/, "?'") : shape}`;
+  });
+  return `{ ${fields.join(', ')} }`;
+}
+
+const asProperty = (name: string): string => (/^[a-z_$][\w$]*$/i.test(name) ? name : JSON.stringify(name));

@@ -17,8 +17,8 @@ interface Scalars {
 
 /**
  * A type as it is known at run time. It is the name of a scalar, an object with the shape of each field, `[shape]` for the elements of an
- * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`, and any other is `optional`. A union lists the
- * fields of all its members. `'any'` turns off all checks for its part.
+ * array or `Set` or the values of a `Map`, or `[keys, values]` for a `Map`. A scalar that may be missing ends in `?`, and any other is `optional`. A union is
+ * `{ $type: { Member: fields } }`. `'any'` turns off all checks for its part.
  */
 export type Shape<V> = unknown extends V
   ? AnyShape
@@ -40,7 +40,17 @@ type ShapeOf<V, MayBeMissing> = [V] extends [Scalar]
     ? readonly [Shape<Element>] | readonly [Shape<MapKey>, Shape<Element>]
     : [V] extends [ReadonlySet<infer Element> | readonly (infer Element)[]]
       ? readonly [Shape<Element>]
-      : { readonly [Name in NamesIn<V>]: Shape<FieldIn<V, Name>> };
+      : { readonly [Name in NamesIn<V>]: Shape<FieldIn<V, Name>> } | UnionShape<V>;
+
+type UnionShape<V> = [V] extends [{ readonly $type: infer Names extends string }]
+  ? { readonly $type: { readonly [Name in Names]: MemberShape<V, Name> } }
+  : never;
+
+type MemberShape<V, Name> = V extends { readonly $type: infer Names }
+  ? Name extends Names
+    ? { readonly [Field in keyof V as Exclude<Field, '$type'>]-?: Shape<V[Field]> }
+    : never
+  : never;
 
 type Marked<Name extends string, MayBeMissing> = MayBeMissing extends false ? Name : `${Name}?`;
 
@@ -60,11 +70,15 @@ export type Shaped<S> = AnyShape extends S
           ? Map<Shaped<Keys>, Shaped<Values>>
           : S extends readonly [infer Element]
             ? Shaped<Element>[]
-            : Flat<
-                { -readonly [Name in Exclude<keyof S, OptionalIn<S>>]: Shaped<S[Name]> } & {
-                  -readonly [Name in OptionalIn<S>]?: Shaped<S[Name]> | null;
-                }
-              >;
+            : S extends { readonly $type: infer Members extends object }
+              ? { [Name in keyof Members]: Flat<{ $type: Name } & ShapedRecord<Members[Name]>> }[keyof Members]
+              : ShapedRecord<S>;
+
+type ShapedRecord<S> = Flat<
+  { -readonly [Name in Exclude<keyof S, OptionalIn<S>>]: Shaped<S[Name]> } & {
+    -readonly [Name in OptionalIn<S>]?: Shaped<S[Name]> | null;
+  }
+>;
 
 type OptionalIn<S> = { [Name in keyof S]: S[Name] extends `${string}?` | 'any' ? Name : never }[keyof S];
 type Flat<T> = { [Name in keyof T]: T[Name] } & {};
@@ -89,9 +103,16 @@ export interface Layout {
   readonly fields?: ReadonlyMap<Key, Layout>;
   /** The names of those fields that are required. */
   readonly primitives?: readonly Key[];
-  /** Is the same for all records that declare the same fields. */
+  /** Is the same for all records that declare the same fields, and for all members of a union. */
   readonly signature?: string;
+  /** A union's records, by their `$type`. Its own fields are only that one, and the scalars that all members declare alike. */
+  readonly members?: ReadonlyMap<string, Layout> | undefined;
+  /** Whether it is a union with members, or one of those. */
+  readonly isOfUnion?: boolean;
 }
+
+/** Names the record of a union's member. */
+export const TYPE_FIELD = '$type';
 
 export const ANY: Layout = { kind: 'any' };
 
@@ -138,17 +159,75 @@ export function layoutOf(shape: unknown, begun = new Map<unknown, Layout>()): La
   }
   const known = begun.get(shape);
   if (known) return known;
+  return isFields((shape as Record<string, unknown>)[TYPE_FIELD]) ? unionOf(shape, begun) : recordOf(shape, begun);
+}
+
+const isFields = (shape: unknown): shape is Record<string, unknown> =>
+  typeof shape === 'object' && shape !== null && !Array.isArray(shape) && !(OPTIONAL in shape);
+
+function unionOf(shape: object, begun: Map<unknown, Layout>): Layout {
+  const shapes = Object.entries((shape as { $type: Record<string, Record<string, unknown>> }).$type);
+  const isMember = (member: unknown) => isFields(member) && !(TYPE_FIELD in member);
+  if (Object.keys(shape).length > 1 || shapes.length === 0 || !shapes.every(([, member]) => isMember(member)))
+    throw new TypeError(`A union's shape has nothing but the fields of each member, as in ${UNION_EXAMPLE}.`);
+  const signature = JSON.stringify(shapes.map(([name, member]) => [name, Object.keys(member).sort()]).sort());
+  const withType = (fields: object) => ({
+    ...recordOf({ ...fields, [TYPE_FIELD]: 'string' }, begun),
+    signature,
+    isOfUnion: true,
+  });
+  const common = Object.entries(shapes[0]![1]).filter(
+    ([name, field]) => typeof field === 'string' && shapes.every(([, member]) => member[name] === field),
+  );
+  const members = new Map<string, Layout>();
+  const layout = { ...withType(Object.fromEntries(common)), members };
+  begun.set(shape, layout);
+  for (const [name, member] of shapes) members.set(name, withType(member));
+  return layout;
+}
+
+export const UNION_EXAMPLE = "{ $type: { Lift: { crane: 'string' }, Pause: { minutes: 'number' } } }";
+
+function recordOf(shape: object, begun: Map<unknown, Layout>): Layout {
+  const signature = signatureOf(Object.keys(shape).map(keyOfText));
   const [fields, primitives] = [new Map<Key, Layout>(), [] as Key[]];
-  const layout = {
-    kind: 'record',
-    fields,
-    primitives,
-    signature: signatureOf(Object.keys(shape).map(keyOfText)),
-  } as const;
+  const layout = { kind: 'record', fields, primitives, signature } as const;
   begun.set(shape, layout);
   for (const [name, field] of Object.entries(shape)) fields.set(keyOfText(name), layoutOf(field, begun));
   for (const [name, { isRequired }] of fields) if (isRequired) primitives.push(name);
   return layout;
+}
+
+/** Returns the layout of a union's record with this `$type`. Of a member that the union lacks, no field is known. */
+export const layoutOfMember = (union: Layout, type: unknown): Layout =>
+  union.members!.get(type as string) ?? {
+    kind: 'record',
+    fields: new Map(),
+    signature: union.signature!,
+    isOfUnion: true,
+  };
+
+/**
+ * Tells whether the layout is that of a union whose shape lists the fields of all its members together. Unless each is a scalar that all of
+ * them have, a stored record may have one that its own member lacks in this program.
+ */
+const mixesMembers = ({ fields, isOfUnion }: Layout): boolean =>
+  !isOfUnion &&
+  fields?.has(TYPE_FIELD) === true &&
+  [...fields.values()].some((field) => field.isOptional === true || (field.fields ?? field.element) !== undefined);
+
+const HIDES_MEMBERS = new WeakMap<Layout, boolean>();
+
+/** Tells whether a value of the layout can be or hold a record of a union that mixes its members. */
+export function hidesMembers(layout: Layout): boolean {
+  let hides = HIDES_MEMBERS.get(layout);
+  if (hides === undefined) {
+    const parts = new Set([layout]);
+    for (const { element, key, fields, members } of parts)
+      for (const part of [element, key, ...((members ?? fields)?.values() ?? [])]) if (part) parts.add(part);
+    HIDES_MEMBERS.set(layout, (hides = [...parts].some(mixesMembers)));
+  }
+  return hides;
 }
 
 /** Returns what a shape calls a scalar. */

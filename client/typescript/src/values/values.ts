@@ -16,7 +16,17 @@ import { toSafeNumber } from './collection-keys.js';
 import { formsOf, marked, meetRecord, NO_FORMS, type PlainRecord, type StoredForm } from './marks.js';
 import { isZero, missingField, ZEROS } from './missing-fields.js';
 import { compareNumbers, decimalOf, isNumeric, type Numeric } from './numbers.js';
-import { ANY, type Layout, layoutOfElement, layoutOfField, layoutOfKey, nameOf, type ValueKind } from './shape.js';
+import {
+  ANY,
+  type Layout,
+  layoutOfElement,
+  layoutOfField,
+  layoutOfKey,
+  layoutOfMember,
+  nameOf,
+  TYPE_FIELD,
+  type ValueKind,
+} from './shape.js';
 import { KINDS, Tag } from './tags.js';
 import { Decimal, Duration, Instant, Opaque, Ref, revived, Uuid } from './types.js';
 
@@ -80,6 +90,12 @@ export const atElement = (at: Position): Position => ({
   layout: layoutOfElement(at.layout),
 });
 export const atKey = (at: Position): Position => ({ ...at, path: `${at.path}/`, layout: layoutOfKey(at.layout) });
+
+/** Returns the `$type` of a stored record. */
+export function memberNameIn(fields: Fields): string | undefined {
+  const type = fields.get(TYPE_FIELD);
+  return type?.[0] === Tag.string ? textOfKey(keyOfBytes(type.subarray(1))) : undefined;
+}
 
 export const isWidened = (tag: number | undefined, layout: Layout | undefined): boolean =>
   tag === Tag.decimal && (layout?.kind === 'number' || layout?.kind === 'bigint');
@@ -167,6 +183,7 @@ class Encoder {
 
   /** A field that is null is left out, unless such a field has been stored as null. */
   #encodeRecord(record: PlainRecord, at: Position): Uint8Array {
+    if (at.layout?.members) at = { ...at, layout: layoutOfMember(at.layout, record[TYPE_FIELD]) };
     const [forms, fields]: [readonly StoredForm[], Fields] = [this.keepsForms ? formsOf(record) : NO_FORMS, new Map()];
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
@@ -326,6 +343,7 @@ function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, 
 }
 
 function decodeRecord(input: Reader, bytes: Uint8Array, layout: Layout | undefined, place: string): PlainRecord {
+  if (layout?.members) layout = layoutOfMember(layout, memberNameIn(fieldsIn(bytes)!));
   const forms: StoredForm[] = [];
   const record: PlainRecord = {};
   let [hasUnknownFields, primitives] = [false, 0];

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
+import dev.hawser.kernel.objects.Fields;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,8 @@ public final class KnownFields {
 
     /** The field that says which record of a sealed type is stored. */
     public static final String TYPE_FIELD = "$type";
+
+    private static final byte[] STORED_TYPE_FIELD = Values.utf8(TYPE_FIELD);
 
     /** A writer could nest values until the stack overflows. What lies deeper counts as unknown. */
     private static final int MAX_DEPTH = 100;
@@ -104,14 +107,14 @@ public final class KnownFields {
         if (!isChoice) {
             return this;
         }
-        for (ByteReader in = fields.reader(); in.hasMore(); ) {
-            boolean isType = Values.text(in.readSlice()).equals(TYPE_FIELD);
-            Slice value = in.readSlice();
-            if (isType && Tag.STRING.marks(value) && names.containsKey(Values.toString(value))) {
-                return names.get(Values.toString(value));
-            }
-        }
-        return ofRecord();
+        String member = memberIn(fields);
+        return member != null && names.containsKey(member) ? names.get(member) : ofRecord();
+    }
+
+    /** Returns the name of the record of a sealed type that has these fields, or null if they are of no such record. */
+    public static @Nullable String memberIn(Slice fields) {
+        Slice type = Fields.find(fields.array(), fields.offset(), fields.offset() + fields.length(), STORED_TYPE_FIELD);
+        return type != null && Tag.STRING.marks(type) ? Values.toString(type) : null;
     }
 
     /** Returns the form that docs/wire-format.md describes. No name may be added afterwards. */

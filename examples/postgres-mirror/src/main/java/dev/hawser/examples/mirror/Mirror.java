@@ -52,7 +52,7 @@ public final class Mirror {
                 cluster = cluster.trust(Path.of(arguments[2])).token(() -> tokenIn(Path.of(arguments[3])));
             }
             try (Hawser hawser = cluster.connect()) {
-                follow(openFeed(hawser), database);
+                follow(openFeed(hawser, database), database);
             }
         }
     }
@@ -107,11 +107,25 @@ public final class Mirror {
     }
 
     /** The mirror may create its consumer at any start, since it goes by the position in its own database, and so meets any gap. */
-    private static Feed openFeed(Hawser hawser) {
+    private static Feed openFeed(Hawser hawser, Connection database) throws SQLException {
         try {
             return hawser.createFeed("mirror", "yard/*");
         } catch (ConsumerExistsException exists) {
-            return hawser.feed("mirror", "yard/*");
+            if (hasTables(database)) {
+                return hawser.feed("mirror", "yard/*");
+            }
+            // The consumer may have served another database, and only a new one begins at the oldest commit.
+            hawser.removeConsumer("mirror");
+            return hawser.createFeed("mirror", "yard/*");
+        }
+    }
+
+    private static boolean hasTables(Connection database) throws SQLException {
+        try (Statement sql = database.createStatement();
+                ResultSet table = sql.executeQuery("SELECT WHERE to_regclass('feed') IS NOT NULL")) {
+            boolean has = table.next();
+            database.commit();
+            return has;
         }
     }
 

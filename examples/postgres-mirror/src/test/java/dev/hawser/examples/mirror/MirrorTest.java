@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the mirror as a process of its own, against a real PostgreSQL. */
 @Timeout(180)
@@ -185,8 +184,7 @@ class MirrorTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/the-mirror-begins-an-empty-database-amid-the-feed.md")
-    void anEmptyDatabaseGetsTheMovesThatTheConsumerHasAcknowledgedOrIsRefused(@TempDir Path folder) throws Exception {
+    void anEmptyDatabaseGetsTheMovesThatTheConsumerHasAcknowledged(@TempDir Path folder) throws Exception {
         try (TestCluster cluster = TestCluster.start(ClusterPlan.servers(1));
                 Connection database = DriverManager.getConnection(url);
                 Statement sql = database.createStatement()) {
@@ -211,7 +209,7 @@ class MirrorTest {
                 mirror.destroyForcibly();
             }
 
-            assertThat(rows(sql)).isIn(List.of(), List.of("MSKU1 null yard/A:a", "MSKU2 null yard/A:b"));
+            assertThat(rows(sql)).containsExactly("MSKU1 null yard/A:a", "MSKU2 null yard/A:b");
         }
     }
 

@@ -119,7 +119,9 @@ final class ValueEncoder {
                 require(
                         Double.isFinite(in.getDoubleValue()),
                         "a number is too large for a float. Write it as {\"$decimal\": \"...\"}");
-                yield Values.ofDouble(in.getDoubleValue());
+                yield Fractions.isFloat(in)
+                        ? Values.ofDouble(in.getDoubleValue())
+                        : Values.ofDecimal(Fractions.toDecimal(in));
             }
             case START_ARRAY -> list(roomBytes);
             case START_OBJECT -> beginObject() ? typed(roomBytes) : record(roomBytes);

@@ -9,7 +9,10 @@ import dev.hawser.server.json.TypedJson;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A write's {@code knows}, such as {@code ["number", {"seal": ["by"]}]}. The names inside a list, set or map are those of its records. */
+/**
+ * A write's {@code knows}, such as {@code ["number", {"seal": ["by"]}]}. The names inside a list, set or map are those of its records. For a
+ * record of a sealed type, only the names under its own type count, as in {@code [{"$type": [{"Lift": ["crane"]}]}]}.
+ */
 final class FieldNames {
     /** Nothing may be added to it. */
     static final FieldNames NONE = new FieldNames();
@@ -59,9 +62,36 @@ final class FieldNames {
         return list;
     }
 
+    /** Returns the names of the records of a sealed type, with the fields of each inside. */
+    FieldNames members() {
+        return inside(KnownFields.TYPE_FIELD);
+    }
+
+    /** No node describes both the records of a sealed type and others, so one kind counts as unknown. That only has a run repeated. */
     KnownFields toTree() {
+        return hasMembers() ? toChoice() : toRecord();
+    }
+
+    boolean hasMembers() {
+        return !members().names.isEmpty();
+    }
+
+    KnownFields toChoice() {
+        KnownFields tree = KnownFields.ofChoice();
+        members()
+                .names
+                .forEach((name, fields) -> tree.add(name, fields.toRecord().add(KnownFields.TYPE_FIELD, null)));
+        return tree;
+    }
+
+    /** Returns a node for which any record of a sealed type has an unknown field. */
+    KnownFields toRecord() {
         KnownFields tree = KnownFields.ofRecord();
-        names.forEach((name, inside) -> tree.add(name, inside.toTree()));
+        names.forEach((name, inside) -> {
+            if (!name.equals(KnownFields.TYPE_FIELD)) {
+                tree.add(name, inside.toTree());
+            }
+        });
         return tree;
     }
 }

@@ -4,6 +4,7 @@ import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.MalformedException;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.Fields;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
@@ -49,7 +50,7 @@ final class LostFields {
         Slice successors = tag.marks(fresh) ? tag.payload(fresh) : NOTHING;
         try {
             if (tag == Tag.RECORD) {
-                inRecord(tag.payload(stored).reader(), successors.reader(), known, depth + 1);
+                inRecord(tag.payload(stored), successors, known, depth + 1);
             } else {
                 inElements(tag.payload(stored), successors, known, depth + 1);
             }
@@ -58,7 +59,23 @@ final class LostFields {
         }
     }
 
-    private void inRecord(ByteReader stored, ByteReader fresh, FieldNames known, int depth) {
+    /** The records of a sealed type may have fields of one name that have nothing to do with each other. */
+    private void inRecord(Slice stored, Slice fresh, FieldNames known, int depth) {
+        String member = KnownFields.memberIn(stored);
+        if (member == null) {
+            inFields(stored.reader(), fresh.reader(), known, false, depth);
+            return;
+        }
+        String successor = KnownFields.memberIn(fresh);
+        path.addAll(List.of(KnownFields.TYPE_FIELD, member));
+        if (successor == null && !known.members().has(member) && !lost.contains(path)) {
+            lost.add(List.copyOf(path));
+        }
+        inFields(stored.reader(), fresh.reader(), known.members().inside(member), !member.equals(successor), depth);
+        path.subList(path.size() - 2, path.size()).clear();
+    }
+
+    private void inFields(ByteReader stored, ByteReader fresh, FieldNames known, boolean isReplaced, int depth) {
         Slice freshName = null;
         Slice freshValue = NOTHING;
         while (stored.hasMore() && lost.size() < limit) {
@@ -68,8 +85,13 @@ final class LostFields {
                 freshName = fresh.readSlice();
                 freshValue = fresh.readSlice();
             }
-            boolean isKept = freshName != null && Values.same(freshName, name);
+            boolean isKept = freshName != null
+                    && Values.same(freshName, name)
+                    && (!isReplaced || Values.same(freshValue, value));
             String text = Values.text(name);
+            if (isReplaced && text.equals(KnownFields.TYPE_FIELD)) {
+                continue;
+            }
             path.add(text);
             if (!isKept && !known.has(text) && !lost.contains(path)) {
                 lost.add(List.copyOf(path));

@@ -1,6 +1,7 @@
 package dev.hawser.server.host.http;
 
 import dev.hawser.kernel.bytes.ByteReader;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.values.Values;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ final class NamedFields {
     /** More names could take much of the heap. A write beyond these runs again if a rival has written its record. */
     static final int MAX_CHARS = 16 << 10;
 
-    private record Names(FieldNames knows, List<String> stored) {}
+    private record Names(FieldNames knows, @Nullable String member, List<String> stored) {}
 
     private final Map<Names, KnownFields> trees = new HashMap<>();
     private final KnownFields none = KnownFields.ofRecord().add("", KnownFields.ofRecord());
@@ -31,7 +32,9 @@ final class NamedFields {
                 more += name.length() + 1;
             }
         }
-        var names = new Names(knows, stored);
+        String member = successor == null ? null : KnownFields.memberIn(Slice.of(successor));
+        more += member == null ? 0 : member.length();
+        var names = new Names(knows, member, stored);
         KnownFields tree = trees.get(names);
         if (tree != null) {
             return tree;
@@ -39,13 +42,25 @@ final class NamedFields {
             return none;
         }
         chars += more;
-        tree = knows.toTree();
+        if (member != null) {
+            KnownFields record = recordOf(knows.members().inside(member), stored);
+            tree = knows.toChoice().add(member, record.add(KnownFields.TYPE_FIELD, null));
+        } else if (successor == null && knows.hasMembers()) {
+            tree = knows.toChoice();
+        } else {
+            tree = recordOf(knows, stored);
+        }
+        trees.put(names, tree);
+        return tree;
+    }
+
+    private static KnownFields recordOf(FieldNames knows, List<String> stored) {
+        KnownFields tree = knows.toRecord();
         for (String name : stored) {
-            if (!knows.has(name)) {
+            if (!knows.has(name) && !name.equals(KnownFields.TYPE_FIELD)) {
                 tree.add(name, KnownFields.ofRecord());
             }
         }
-        trees.put(names, tree.add("", KnownFields.ofRecord()));
-        return tree;
+        return tree.add("", KnownFields.ofRecord());
     }
 }

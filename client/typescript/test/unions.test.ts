@@ -1,0 +1,183 @@
+import { describe, expect, expectTypeOf, test } from 'vitest';
+import { asNew, Decimal, MappingError, type Shaped } from '../src/index.js';
+import type { AnyShape } from '../src/values/shape.js';
+import { useCluster } from './support/cluster.js';
+import { storing } from './support/local-share.js';
+import { racingIn } from './support/race.js';
+
+const cluster = useCluster('plain');
+const race = racingIn(cluster);
+
+type Job = { $type: 'Lift'; crane: string; note?: string } | { $type: 'Pause'; minutes: number };
+const FIELDS = { Lift: { crane: 'string', note: 'string?' }, Pause: { minutes: 'number' } } as const;
+const LIFT = { $type: 'Lift', crane: 'QC1' } as const;
+const NEWER_LIFT = { ...LIFT, minutes: 5 };
+
+let unions = 0;
+
+/** A process remembers the shapes that are outdated, so each test has a union of its own. */
+const unionOf = <const Members extends object>(members: Members) => ({
+  $type: { ...members, [`Other${unions++}`]: {} } as Members,
+});
+
+// journal/bugs/a-typescript-union-hides-a-members-new-field.md
+describe('a union', () => {
+  test('has the type of its shape, and the compiler holds each member to its own fields', () => {
+    const jobs = storing({}).local.share.map<Job>('boxes');
+
+    jobs.withShape({ $type: FIELDS });
+    // @ts-expect-error That is a field of another member.
+    jobs.withShape({ $type: { Lift: { ...FIELDS.Lift, minutes: 'number' }, Pause: FIELDS.Pause } });
+    // @ts-expect-error A member is missing.
+    jobs.withShape({ $type: { Lift: FIELDS.Lift } });
+    expectTypeOf<Shaped<{ $type: typeof FIELDS }>>().toEqualTypeOf<
+      { $type: 'Lift'; crane: string; note?: string | null } | { $type: 'Pause'; minutes: number }
+    >();
+    expect(() => storing({}).boxes.withShape({ $type: FIELDS, id: 'number' })).toThrow(
+      'nothing but the fields of each',
+    );
+  });
+
+  test('loses a field only if its own member has it, whichever members share its name and wherever it lies', () => {
+    const names = ['a', 'b', 'c'];
+    const subsets = Array.from({ length: 8 }, (_, bits) => names.filter((_, i) => bits & (1 << i)));
+    const having = (fields: string[], value: unknown) => Object.fromEntries(fields.map((name) => [name, value]));
+    const places = [(part: unknown) => part, (part: unknown) => ({ job: part }), (part: unknown) => [part]];
+    for (const [own, others, kept] of subsets.flatMap((a) => subsets.flatMap((b) => subsets.map((c) => [a, b, c])))) {
+      for (const placed of places) {
+        const before = placed({ $type: 'Own', ...having(kept!, 1) });
+        const shape = placed(unionOf({ Own: having(own!, 'number?'), Other: having(others!, 'number?') }));
+        for (const successor of [{ $type: 'Own' }, { $type: 'Other', ...having(others!, 2) }, undefined]) {
+          const { local, boxes, stored } = storing({ a: before });
+          const jobs = boxes.withShape(shape as AnyShape);
+          const after = successor && placed(successor);
+          const write = () => local.run((tx) => (after ? jobs.put(tx, 'a', after) : jobs.delete(tx, 'a')));
+          const isKnown = kept!.every((name) => own!.includes(name));
+
+          if (isKnown) write();
+          else expect(write).toThrow('It would lose');
+
+          expect(stored().a).toEqual(isKnown ? after : before);
+        }
+      }
+    }
+  });
+
+  test("keeps a member's new field in a spread and an update, and then stores no member that was built", () => {
+    const { local, boxes, stored } = storing({ a: NEWER_LIFT });
+    const jobs = boxes.withShape(unionOf(FIELDS));
+
+    local.run((tx) => jobs.put(tx, 'a', { ...jobs.require(tx, 'a'), crane: 'QC2' } as Job));
+    local.run((tx) => jobs.update(tx, 'a', { onlyIf: { $type: 'Lift' }, set: { note: 'late' } }));
+    local.run((tx) => jobs.put(tx, 'b', asNew(LIFT)));
+
+    expect(stored()).toEqual({ a: { ...NEWER_LIFT, crane: 'QC2', note: 'late' }, b: LIFT });
+    expect(() => local.run((tx) => jobs.put(tx, 'c', LIFT))).toThrow("has met 'minutes'");
+  });
+
+  test('reads and carries a member that it lacks, and neither drops nor builds one', () => {
+    const stow = { $type: 'Stow', crane: 'QC1' };
+    const { local, boxes, stored } = storing({ a: stow });
+    const jobs = boxes.withShape(unionOf(FIELDS));
+
+    local.run((tx) => jobs.put(tx, 'b', jobs.require(tx, 'a')));
+
+    expect(() => local.run((tx) => jobs.delete(tx, 'a'))).toThrow('It would lose');
+    expect(() => local.run((tx) => jobs.overwrite(tx, 'c', stow as never))).toThrow('has no member');
+    expect(stored()).toEqual({ a: stow, b: stow });
+  });
+
+  test('may contain itself', () => {
+    const shape: AnyShape = {
+      $type: {
+        Leaf: { id: 'number' },
+        Pair: {
+          get left() {
+            return shape;
+          },
+          kg: 'number',
+        },
+      },
+    };
+    const { local, boxes } = storing({ a: { $type: 'Pair', kg: 1, left: { $type: 'Leaf', id: 1, kg: 2 } } });
+
+    expect(() => local.run((tx) => boxes.withShape(shape).delete(tx, 'a'))).toThrow("It would lose 'kg'");
+  });
+
+  test('is updated in the fields that all members have, or in those of the member that the guard names', () => {
+    const { local, boxes, stored } = storing({
+      a: { $type: 'Lift', fee: new Decimal('1.5'), seal: { id: 1, by: 'Ada' } },
+    });
+    const jobs = boxes.withShape(
+      unionOf({ Lift: { fee: 'number', seal: { id: 'number' } }, Pause: { fee: 'number', minutes: 'number' } }),
+    );
+    const alike = boxes.withShape({ $type: { Lift: { fee: 'number', seal: 'any' }, Pause: { fee: 'number' } } });
+    const update = (update: object) => () => local.run((tx) => jobs.update(tx, 'a', update));
+
+    local.run((tx) => alike.update(tx, 'a', { set: { fee: 2.5 } }));
+
+    expect(update({ set: { minutes: 1 } })).toThrow("onlyIf: { $type: 'Lift' }");
+    expect(update({ onlyIf: { $type: 'Lift' }, set: { minutes: 1 } })).toThrow("has no field 'minutes'");
+    expect(update({ onlyIf: { $type: 'Lift' }, set: { $type: 'Pause' } })).toThrow('cannot change a $type');
+    expect(update({ onlyIf: { $type: 'Lift' }, set: { seal: { id: 2 } } })).toThrow("It would lose 'by'");
+    expect(stored().a).toEqual({ $type: 'Lift', fee: new Decimal('2.5'), seal: { id: 1, by: 'Ada' } });
+  });
+
+  test('has an update of one member aborted on another', async () => {
+    const hawser = await cluster.connect();
+    const jobs = (await hawser.create('unions/updated')).map('jobs').withShape(unionOf(FIELDS));
+    await hawser.transact((tx) => [jobs.put(tx, 'a', LIFT), jobs.put(tx, 'b', { $type: 'Pause', minutes: 1 })]);
+    const prolong = async (key: string) =>
+      (await hawser.tryTransact((tx) => jobs.update(tx, key, { onlyIf: { $type: 'Pause' }, add: { minutes: 2 } })))
+        .status;
+
+    expect([await prolong('a'), await prolong('b')]).toEqual(['aborted', 'committed']);
+    expect(jobs.values(hawser.snapshot())).toEqual([LIFT, { $type: 'Pause', minutes: 3 }]);
+  });
+
+  test.for([
+    ['top', (part: unknown) => part],
+    ['nested', (part: unknown) => ({ jobs: [part] })],
+  ] as const)('keeps a field that a member has gained since the snapshot: %s', async ([name, placed]) => {
+    const outcomeBeside = (newer: object, share: string) => {
+      const shape = placed(unionOf(FIELDS)) as AnyShape;
+      let runs = 0;
+      return race(`unions/${name}/${share}`, placed(LIFT), placed(newer), (tx, boxes) => {
+        runs++;
+        boxes.withShape(shape).put(tx, 'a', placed(LIFT));
+      }).then((outcome) => ({ ...outcome, runs }));
+    };
+
+    expect(await outcomeBeside(NEWER_LIFT, 'unknown')).toMatchObject({
+      failure: expect.any(MappingError) as unknown,
+      stored: placed(NEWER_LIFT),
+    });
+    expect(await outcomeBeside({ $type: 'Pause', minutes: 5 }, 'known')).toEqual({
+      failure: undefined,
+      stored: placed(LIFT),
+      runs: 1,
+    });
+  });
+
+  test("whose shape lists all members' fields together reads, appends and updates, and says what to write before it removes", () => {
+    const { local, boxes, stored } = storing({ a: NEWER_LIFT, b: { id: 1, job: NEWER_LIFT } });
+    const together = { $type: 'string', crane: 'string?', minutes: 'number?' } as const;
+    const [jobs, orders] = [boxes.withShape(together), boxes.withShape({ id: 'number', job: together })];
+
+    local.run((tx) => local.share.queue('jobs').withShape(together).append(tx, jobs.require(tx, 'a')));
+    local.run((tx) => jobs.update(tx, 'a', { set: { crane: 'QC2' } }));
+    local.run((tx) => orders.update(tx, 'b', { set: { id: 2 } }));
+
+    expect(() => local.run((tx) => jobs.delete(tx, 'a'))).toThrow('list the fields of each');
+    expect(() => local.run((tx) => orders.update(tx, 'b', { set: { job: LIFT } }))).toThrow('list the fields of each');
+    expect(stored()).toEqual({ a: { ...NEWER_LIFT, crane: 'QC2' }, b: { id: 2, job: NEWER_LIFT } });
+  });
+
+  test('that has no shape is told one for each member', () => {
+    const { local, boxes } = storing({ a: { $type: 'Pause', minutes: 5 } });
+
+    expect(() => local.run((tx) => boxes.put(tx, 'b', LIFT))).toThrow(
+      ".withShape({ $type: { Lift: { crane: 'string' }, Pause: { minutes: 'number' } } })",
+    );
+  });
+});
