@@ -1,15 +1,15 @@
 # A backlog whose last call fails can end out of order
 
-Reports: a review. Harm: lost data. State: open.
+Reports: a review. Harm: lost data. State: fixed.
 
 **Found by** a review of the rule for the order of writes.
 
-**For users.** If four or more writes of one entry overlap, a fault holds one of them up, and the last then fails, the entry can end as an earlier confirmed write than the latest, so save again after a failed last call.
-
 **How it showed.** Four blind puts of an entry were started. The second and third went together, since the fourth would overwrite them. The fourth was cancelled, and the second was held up and committed after the third.
 
-**Cause.** Two attempts that are under way together can commit in either order, and nothing can be taken back. The client now refuses such a call if it has to be sent again, but it cannot stop a copy that has left.
+**Cause.** Two attempts that are under way together can commit in either order, and nothing can be taken back.
 
-**What a fix takes.** Without going together, 3,000 writes at a round trip of 50 ms commit 37 in 2 s, and a typist on a slow link is refused. So the leader must judge the order. [The order of writes](../decisions/client/order-of-writes.md) has what was tried. A guard on the value that the call before leaves would need no new message, and has not been tried.
+**Fix.** Writes that go together form [a chain](../decisions/client/order-of-writes.md#chains), in both clients. Each attempt names the one before it, and the leader denies it unless that has committed. So they commit in their order, and nothing rests on a later call.
 
-**Test.** `WriteOrderTest.aBacklogWhoseLastCallIsCancelledEndsAsTheOneBefore` is expected to fail.
+**Cost.** A link has a guard of about 20 bytes, and a leader remembers 16,384 links at most. A link that goes astray makes those behind it run again. A cluster that still has servers of 0.6.0 gets such writes one at a time. Calls outside a backlog are sent as before, and 3,000 writes at a round trip of 50 ms still commit within 2 s.
+
+**Test.** `WriteOrderTest.aBacklogWhoseLastCallIsCancelledEndsAsTheOneBefore`. `OverlappingWritesTest.aBacklogCommitsInItsOrderWhicheverOfItsCallsFail` and its twin in `overlapping-writes.test.ts` draw backlogs, and fail if the leader ignores the guard.

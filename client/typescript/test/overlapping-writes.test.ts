@@ -147,3 +147,41 @@ test('a burst ends as its calls that committed would, one after another', async 
 
   expect(wrong).toEqual([]);
 });
+
+// journal/bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md
+test('a backlog commits in its order, though its packets pass each other and its last call is aborted', async () => {
+  let dice = new Dice(0);
+  const openSocket = (url: string) => {
+    const socket = new WebSocket(url);
+    const send = socket.send.bind(socket);
+    socket.send = (packet: Uint8Array) => {
+      const copy = Buffer.from(packet);
+      if (copy.includes('keystroke')) setTimeout(() => send(copy), dice.pick([2, 5, 30]));
+      else send(packet);
+    };
+    return socket;
+  };
+  const page = await cluster.connect({ openSocket });
+  const notes = notesIn(await page.create('burst/backlog'));
+  await page.transact((tx) => notes.put(tx, 'n', FIRST));
+
+  for (let seed = 1; seed <= Number(process.env.ORDER_SEEDS ?? 20); seed++) {
+    dice = new Dice(Math.imul(seed, 0x9e3779b1));
+    const [size, puts, abort] = [4 + dice.below(30), dice.chance(0.5), new AbortController()];
+    const backlog = [];
+    for (let i = 0; i < size; i++) {
+      const text = `keystroke ${dice.below(3)}`;
+      const type = (tx: Transaction) =>
+        void (puts ? notes.put(tx, 'n', { ...FIRST, text }) : notes.update(tx, 'n', { set: { text } }));
+      backlog.push(page.tryTransact(type, i === size - 1 ? { signal: abort.signal } : {}));
+      if (dice.chance(0.5)) await sleep(1);
+    }
+    abort.abort();
+
+    const times = (await Promise.allSettled(backlog)).flatMap((call) =>
+      call.status === 'fulfilled' && call.value.status === 'committed' ? call.value.time : [],
+    );
+    expect(times.length, `seed ${seed}`).toBeGreaterThanOrEqual(size - 1);
+    expect(times, `seed ${seed}`).toEqual([...times].sort((one, other) => one - other));
+  }
+});

@@ -19,8 +19,6 @@ Release 0.6.0 predicted the order and never checked it. A wave went because a la
 | The rule | 0 | 42 | 3,000 |
 | **The rule, waiting 3 s for a fetch in Java** | **0** | **1** | 3,000 |
 
-A sequence number at the leader would also order a backlog whose last call fails, which [is still open](../../bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md). It needs replicated state for each connection and entry, and was not built. Sending the last call first, and the others without their overwritten writes, would need nothing of the servers, but would confirm writes that are in no history.
-
 These are the changes to the review's prototype.
 
 - **Only blind calls go together.** A call that has read something can lose and run again, so the prototype's backlogs needed no fault to swap. Nothing passes a write that went alone either, which keeps three overlapping writes in strict order.
@@ -29,6 +27,26 @@ These are the changes to the review's prototype.
 - **A computed field is overwritten** unless it rests on its own former value. Then it [commutes only with its like](../../bugs/overlapping-computed-updates-of-one-field-swap.md).
 - **A list is ordered by elements and anchors.** As one entry, it [refused backlogs](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md).
 - **A slow call that has lost keeps its place.** Giving it up would now mean a refusal whenever its own thread writes the entry too.
+
+## Chains
+
+The rule first let blind overwrites pass each other while a later one was held back to overwrite them. If that one failed, [the entry ended out of order](../../bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md).
+
+| Option | Verdict |
+|---|---|
+| A guard on the value that the call before leaves | It needs no new message, but proves nothing where values repeat. In x, y, x, z the z passes straight after the first x, and another writer can put any value back. It doubles the bytes, and any other writer of the entry breaks the run. It was not built |
+| Keep the last call from failing | It can refuse a cancel, but not an outage or a crash |
+| Send the last call first, and the others without their writes | It would confirm writes that are in no history |
+| A sequence number for each connection and entry | It needs replicated state |
+| **A guard that names the attempt before, judged from the leader's memory** | Chosen |
+
+We had thought that the leader's judgement needs replicated state. It does not, since a denial is always safe: a new leader knows no link, denies one round of them, and the client begins a new chain.
+
+Much the same guard was undone before 0.5.0, when one stray attempt had 2,500 of 3,000 calls refused. Now a denied link keeps its seat, runs again, and follows the next attempt of the call before it. It never names the same attempt twice, so it cannot spin behind one that is held up. It names an attempt and not an id, as a rerun may write other entries.
+
+Calls go at the same moments as before: only one that has another behind it is a link. So the plain attempts of ordinary calls stay plain. A cluster of version 11 gets one write at a time, since the old way could lose data.
+
+A chain could also carry [moves after one anchor](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md) and [writes that read another entry](../../bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md). That has not been tried.
 
 ## What the rule costs
 

@@ -1,6 +1,19 @@
 import { entryOf } from '../kernel/maps.js';
 import { Numbered } from '../kernel/numbered.js';
-import { commutes, entryIn, type Marks, marksOfRerun, type Mode, NO_MARKS } from './write-marks.js';
+import type { TransactionId } from '../wire/id.js';
+import { commutes, type Marks, marksOfRerun, type Mode, NO_MARKS, shareIn } from './write-marks.js';
+
+interface AttemptName {
+  readonly id: TransactionId;
+  readonly number: number;
+  readonly place: number;
+}
+
+/** What a link of a chain names in a share: the link before it, or nothing. */
+export interface Link {
+  readonly share: string;
+  readonly earlier: AttemptName | undefined;
+}
 
 /** One call's standing. Only the `WriteOrder` changes it. */
 export class Place {
@@ -12,11 +25,17 @@ export class Place {
   /** Where it has taken a seat after a later call was sent. */
   joinedLate: Set<string> | undefined;
   next: Place | undefined;
+  /** Whether its attempt can carry the guards of a link. */
+  mayBeLink = false;
+  /** Its attempt, while that is under way as a link. */
+  asLink: AttemptName | undefined;
+  /** What its last attempt has named. If that is denied, another behind the same would be too. */
+  followed: readonly AttemptName[] = [];
 
   constructor(
     readonly number: number,
-    /** Is told when it has got a cover, and so may be free to go. */
-    readonly onCovered: () => void,
+    /** Is told when it may have become free to be a link. */
+    readonly onFollowed: () => void,
   ) {}
 }
 
@@ -25,14 +44,13 @@ interface Seat {
   readonly place: Place;
   readonly line: Line;
   readonly mode: Mode;
-  readonly isLoose: boolean;
+  readonly isBlindOverwrite: boolean;
+  /** Whatever has passed it since then is behind it in a chain. */
+  hasBeenLink: boolean;
 }
 
 class Line {
   readonly all = new Numbered<Seat>();
-  readonly notCommuting = new Numbered<Seat>();
-  /** The seats that nothing may pass, even under a cover. */
-  readonly notLoose = new Numbered<Seat>();
   /** The seats that commute, but not with the one before them. */
   readonly firstOfAlike = new Numbered<Seat>();
   /** The highest numbers among the calls that have been sent, and among those of them that do not commute with the last. */
@@ -44,14 +62,13 @@ class Line {
 
   add(seat: Seat): void {
     this.all.add(seat);
-    if (!commutes(seat.mode)) this.notCommuting.add(seat);
-    if (!seat.isLoose) this.notLoose.add(seat);
     this.#regroup(seat);
     this.#regroup(this.all.after(seat.number));
   }
 
   delete(seat: Seat): void {
-    for (const seats of [this.all, this.notCommuting, this.notLoose, this.firstOfAlike]) seats.delete(seat);
+    this.all.delete(seat);
+    this.firstOfAlike.delete(seat);
     this.#regroup(this.all.after(seat.number));
   }
 
@@ -78,11 +95,14 @@ class Line {
  * 1. A call is not sent while an earlier call has a seat that clashes with its own.
  * 2. A call is never sent once a later one that clashes has been. It is *overtaken*, and must be refused. A line remembers what has been
  *    sent for as long as an earlier call may still join it.
- * 3. Blind overwrites may pass each other while a later one, their *cover*, has yet to be sent. So a backlog takes three round trips at most.
+ * 3. A blind overwrite need not wait for one that is under way as a link of a *chain*. It becomes the next link: its attempt names that one's,
+ *    and a leader passes it only if that has committed. A link that is denied may be sent again, since those behind it are denied too.
  *
- * Take two calls that clash and both commit. If the earlier was sent first, it had its seat, so by rule 1 it had committed before the later
- * was sent. By rule 2 it was not sent second. So they commit in order, unless rule 3 let them pass, and then they have a later cover. The last
- * call has none, and so commits after all others. How long to wait for a call whose writes are unknown is policy, and no business of this class.
+ * Take two calls that clash and both commit. If the earlier was sent first, it had its seat. So by rule 1 it had committed before the later
+ * was sent, or by rule 3 a chain leads from the later's attempt to its own. By rule 2 it was not sent second. So they commit in order.
+ *
+ * A call is a link only while a later one waits behind it, so a backlog takes three round trips. How long to wait for a call whose writes are
+ * unknown is policy, and no business of this class.
  */
 export class WriteOrder {
   readonly #lines = new Map<string, Line>();
@@ -92,8 +112,8 @@ export class WriteOrder {
   #lastSettled = new Place(0, () => {});
   #lastBegun = this.#lastSettled;
 
-  begin(onCovered: () => void): Place {
-    const place = new Place(this.#lastBegun.number + 1, onCovered);
+  begin(onFollowed: () => void): Place {
+    const place = new Place(this.#lastBegun.number + 1, onFollowed);
     this.#lastBegun.next = place;
     this.#lastBegun = place;
     return place;
@@ -111,7 +131,8 @@ export class WriteOrder {
     this.#sit(place, { modes, isBlind: false });
   }
 
-  onWholeRun(place: Place, written: Marks): void {
+  onWholeRun(place: Place, written: Marks, mayBeLink: boolean): void {
+    place.mayBeLink = mayBeLink;
     const { firstMarks, marks } = place;
     this.#sit(place, firstMarks ? marksOfRerun(written, firstMarks, marks) : written);
     place.firstMarks ??= written;
@@ -156,42 +177,44 @@ export class WriteOrder {
   /** Returns an earlier call that it must wait for, and the entry or field at which. */
   blockerOf({ seats }: Place): { place: Place; name: string } | undefined {
     for (const seat of seats) {
-      const { all, firstOfAlike, notLoose, name } = seat.line;
+      const { all, firstOfAlike, name } = seat.line;
       const earlier = commutes(seat.mode)
         ? all.before(firstOfAlike.before(seat.number + 1)!.number)
-        : (this.#isCovered(seat) ? notLoose : all).before(seat.number);
-      if (earlier) return { place: earlier.place, name };
+        : all.before(seat.number);
+      if (earlier && !mayFollow(seat, earlier)) return { place: earlier.place, name };
     }
     return undefined;
   }
 
   isOvertaken({ seats, mayBeOvertaken, joinedLate }: Place): boolean {
-    const isUncovered = (seat: Seat) => isPassed(seat) && !this.#hasCoverAfter(seat, seat.line.lastSent);
-    return mayBeOvertaken && seats.some((seat) => joinedLate?.has(seat.line.name) || isUncovered(seat));
+    return (
+      mayBeOvertaken && seats.some((seat) => joinedLate?.has(seat.line.name) || (isPassed(seat) && !seat.hasBeenLink))
+    );
   }
 
-  /** Must be called before each attempt that writes is handed to any link. */
-  beforeSending(place: Place): void {
+  /** Returns the guards that its attempt must carry if it is sent now. */
+  linksOf(place: Place): Link[] {
+    if (!place.seats.some(mayLead)) return [];
+    const links = place.seats
+      .filter((seat) => seat.isBlindOverwrite)
+      .map(({ line, number }) => ({ share: shareIn(line.name), earlier: line.all.before(number)?.place.asLink }));
+    return [...new Map(links.map((link) => [`${link.earlier?.place} ${link.share}`, link])).values()];
+  }
+
+  /** Must be called before each attempt that writes is sent, with the guards that it carries. */
+  beforeSending(place: Place, id: TransactionId, number: number, links: readonly Link[]): void {
     if (this.blockerOf(place) || this.isOvertaken(place)) throw new Error(`call ${place.number} is sent out of order`);
+    place.asLink = links.length > 0 ? { id, number, place: place.number } : undefined;
+    place.followed = links.flatMap(({ earlier }) => earlier ?? []);
     for (const seat of place.seats) {
       seat.line.onSent(seat);
-      // Nothing passes a write that has gone alone, so that a short backlog stays in order and typed text does not flicker.
-      if (!this.#isCovered(seat)) seat.line.notLoose.add(seat);
+      seat.hasBeenLink ||= links.length > 0 && seat.isBlindOverwrite;
     }
   }
 
-  #isCovered(seat: Seat): boolean {
-    return seat.isLoose && this.#hasCoverAfter(seat, seat.number);
-  }
-
-  /** Tells whether the next seat after that number overwrites this one. */
-  #hasCoverAfter({ line, mode }: Seat, number: number): boolean {
-    const cover = line.all.after(number);
-    if (commutes(mode) || !cover?.isLoose) return false;
-    // A call in between that reads the entry would see the fields in any order.
-    const entry = entryIn(line.name);
-    const reader = entry === line.name ? undefined : this.#lines.get(entry)!.notCommuting.after(number);
-    return !reader || reader.number > cover.number;
+  /** Hears that its attempt is no longer under way. */
+  afterAttempt(place: Place): void {
+    place.asLink = undefined;
   }
 
   #sit(place: Place, marks: Marks): void {
@@ -201,12 +224,20 @@ export class WriteOrder {
     place.marks = marks;
     place.seats = Array.from(marks.modes, ([name, mode]) => {
       const line = entryOf(this.#lines, name, () => new Line(name));
-      const seat = { number, place, line, mode, isLoose: marks.isBlind && mode === 'overwrites' };
+      const seat = {
+        number,
+        place,
+        line,
+        mode,
+        isBlindOverwrite: marks.isBlind && mode === 'overwrites',
+        hasBeenLink: false,
+      };
       line.add(seat);
       return seat;
     });
     for (const { line } of former) this.#dropIfEmpty(line);
-    for (const { line, isLoose } of place.seats) if (isLoose) line.all.before(number)?.place.onCovered();
+    for (const { line, isBlindOverwrite } of place.seats)
+      if (isBlindOverwrite) line.all.before(number)?.place.onFollowed();
   }
 
   #dropIfEmpty(line: Line): void {
@@ -217,6 +248,13 @@ export class WriteOrder {
 }
 
 const commutesWith = ({ mode }: Seat, other: Mode | undefined): boolean => mode === other && commutes(mode);
+
+/** Tells whether the next seat could follow this one in a chain. */
+const mayLead = ({ isBlindOverwrite, place, line, number }: Seat): boolean =>
+  isBlindOverwrite && place.mayBeLink && line.all.after(number)?.isBlindOverwrite === true;
+
+const mayFollow = (seat: Seat, { hasBeenLink, place: { asLink } }: Seat): boolean =>
+  hasBeenLink && asLink !== undefined && mayLead(seat) && !seat.place.followed.includes(asLink);
 
 const isPassed = (seat: Seat): boolean =>
   (commutesWith(seat, seat.line.lastMode) ? seat.line.lastUnlike : seat.line.lastSent) > seat.number;

@@ -2,9 +2,10 @@ import type { Requests } from '../connection/requests.js';
 import { entryOf } from '../kernel/maps.js';
 import { Numbered } from '../kernel/numbered.js';
 import { entryName, keyIn, marksOf, shareIn } from '../safety/write-marks.js';
-import { type Place, WriteOrder } from '../safety/write-order.js';
+import { type Link, type Place, WriteOrder } from '../safety/write-order.js';
 import { TUNING } from '../tuning.js';
 import { describeKey } from '../values/collection-keys.js';
+import type { Attempt } from '../wire/attempt.js';
 import type { TransactionId } from '../wire/id.js';
 import type { Draft } from './draft.js';
 import { type Waiting, WaitForecast } from './wait-forecast.js';
@@ -52,15 +53,25 @@ export class OrderWaits {
     return this.#order.isOvertaken(place);
   }
 
-  beforeSending({ place }: Member): void {
-    this.#order.beforeSending(place);
+  linksOf({ place }: Member): Link[] {
+    return this.#order.linksOf(place);
   }
 
-  onWholeRun(member: Member, { shareWriters }: Draft): void {
+  /** Later calls may follow a link at once. */
+  beforeSending(member: Member, { id, number }: Attempt, links: readonly Link[]): void {
+    this.#order.beforeSending(member.place, id, number, links);
+    if (links.length > 0) this.stopAwaitingRunOf(member);
+  }
+
+  afterAttempt({ place }: Member): void {
+    this.#order.afterAttempt(place);
+  }
+
+  onWholeRun(member: Member, { shareWriters }: Draft, hasChains: boolean): void {
     const marks = marksOf(
       shareWriters.map((writer) => [writer.base.name, writer.toPart(), (key) => writer.hasRead(key)]),
     );
-    this.#order.onWholeRun(member.place, marks);
+    this.#order.onWholeRun(member.place, marks, hasChains);
     this.stopAwaitingRunOf(member);
   }
 

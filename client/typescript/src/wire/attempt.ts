@@ -3,7 +3,7 @@ import type { Key, KeyRange, Span } from '../kernel/keys.js';
 import type { Reader } from '../kernel/reader.js';
 import { Writer } from '../kernel/writer.js';
 import { type Write, writeWrite } from '../kernel/writes.js';
-import { type TransactionId, writeId } from './id.js';
+import { parseId, type TransactionId, writeId } from './id.js';
 
 /** A condition that the leader checks against the current state, before any of the attempt's writes. */
 export type Guard =
@@ -13,8 +13,11 @@ export type Guard =
   /** No object breaks it. It is a conflict if the range's first entry has gained a type beside these, which a write may have lost. */
   | { kind: 'sampledTypes'; key: Key; range: KeyRange; types: Uint8Array }
   /** No object breaks it. It is a conflict if a write would remove a field outside this tree, which has been stored since the snapshot. */
-  | { kind: 'onlyKnownFields'; key: Key; tree: Uint8Array };
+  | { kind: 'onlyKnownFields'; key: Key; tree: Uint8Array }
+  /** No object breaks it, and its key is empty. The attempt passes only if the one that it names has committed, or if it names none. */
+  | { kind: 'follows'; key: Key; earlier: { id: TransactionId; number: number } | undefined };
 
+export const FIRST_VERSION_WITH_CHAINS = 12;
 export const FIRST_VERSION_WITH_KNOWN_FIELDS = 11;
 
 /** What an attempt did in one share. */
@@ -109,5 +112,14 @@ function writeGuard(out: Writer, guard: Guard): Writer {
       return out.byte(231).key(guard.key).key(guard.range.from).key(guard.range.to).bytes(guard.types);
     case 'onlyKnownFields':
       return out.byte(232).key(guard.key).bytes(guard.tree);
+    case 'follows': {
+      const { origin, birth } = guard.earlier ? parseId(guard.earlier.id) : { origin: 0n, birth: 0 };
+      return out
+        .byte(233)
+        .key(guard.key)
+        .i64(origin)
+        .varint(birth)
+        .varint(guard.earlier?.number ?? 0);
+    }
   }
 }

@@ -11,6 +11,7 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
@@ -391,6 +392,7 @@ class ContentionTest extends ClientStory {
 
     @Test
     void onlyOneOfAProcessQueuesAtTheLeaderAndTheNextStartsWithoutARank() {
+        gateway.send(new ToProcess.Switched(Guard.Follows.SINCE_VERSION));
         // Blind writes go together only between the first and the last of a backlog.
         List.of("0", "1", "2", "3").forEach(text -> client.runAsync(tx -> write(tx, "yard", "slot", text)));
         commit(submitted(), 101);

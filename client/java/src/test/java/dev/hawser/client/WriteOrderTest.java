@@ -12,12 +12,17 @@ import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,15 +31,25 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of a connection's overlapping writes are sent when. Each call's label is what it writes. */
 class WriteOrderTest extends ClientStory {
     private final List<Attempt> inFlight = new ArrayList<>();
+    private final Map<Guard, String> labels = new HashMap<>();
+    private final Set<Guard> committedLinks = new HashSet<>(Set.of(Guard.Follows.NOTHING));
+    private final List<String> committed = new ArrayList<>();
     private long time = 100;
 
     @Test
+    void aClusterThatKnowsNoChainsGetsOneWriteAtATime() {
+        List.of("a", "b", "c", "d").forEach(text -> start("slot", text));
+
+        assertSentInTurn("a", "b", "c", "d");
+    }
+
+    @Test
     void aBacklogGoesInOneWaveAndTheLastAfterIt() {
+        gateway.send(new ToProcess.Switched(Guard.Follows.SINCE_VERSION));
         List.of("a", "b", "c", "d").forEach(text -> start("slot", text));
         start("other", "x");
 
@@ -253,39 +268,40 @@ class WriteOrderTest extends ClientStory {
     }
 
     @Test
-    void aMemberOfABacklogWhoseLastCallIsCancelledIsNotSentAgain() {
-        List.of("a", "b", "c").forEach(text -> start("slot", text));
-        var last = call("slot", "d");
+    void theLinksBehindOneThatIsDeniedFollowItsNextAttempt() {
+        gateway.send(new ToProcess.Switched(Guard.Follows.SINCE_VERSION));
+        List.of("a", "b", "c", "d", "e").forEach(text -> start("slot", text));
         assertSentInTurn("a");
-        assertThat(sent()).containsExactly("b", "c");
+        assertThat(sent()).containsExactly("b", "c", "d");
 
-        last.cancel(false);
-        commit(inFlight.remove(1), ++time);
         Attempt lost = inFlight.remove(0);
+        commitAll();
+        assertThat(sent()).isEmpty();
         gateway.send(new ToProcess.Denied(lost.id(), 1, 7, Denial.of(Denial.Reason.MOVED)));
         int request = gateway.take(ToGateway.AskTurn.class).turn();
         gateway.send(new ToProcess.TurnGranted(lost.id(), request, 7, 1_000_000));
 
-        assertThat(sent()).isEmpty();
+        assertThat(sent()).containsExactly("b", "c", "d");
+        commitAll();
+        assertSentInTurn("e");
+        assertThat(committed).containsExactly("a", "b", "c", "d", "e");
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md")
     void aBacklogWhoseLastCallIsCancelledEndsAsTheOneBefore() {
+        gateway.send(new ToProcess.Switched(Guard.Follows.SINCE_VERSION));
         List.of("a", "b", "c").forEach(text -> start("slot", text));
         var last = call("slot", "d");
         assertSentInTurn("a");
         last.cancel(false);
 
         // The first of the attempts that are under way together is held up, as in a failover.
-        String lastCommitted = "";
-        for (List<String> together = sent(); !together.isEmpty(); together = sent()) {
+        while (!sent().isEmpty()) {
             Collections.reverse(inFlight);
             commitAll();
-            lastCommitted = together.get(0);
         }
 
-        assertThat(lastCommitted).isEqualTo("c");
+        assertThat(committed).containsExactly("a", "b", "c");
     }
 
     @Test
@@ -449,12 +465,31 @@ class WriteOrderTest extends ClientStory {
     private List<String> sent() {
         loop.settle();
         List<ToGateway.Submit> all = gateway.takeAll(ToGateway.Submit.class);
-        all.forEach(submit -> inFlight.add(submit.attempt()));
+        for (ToGateway.Submit submit : all) {
+            inFlight.add(submit.attempt());
+            labels.put(nameOf(submit.attempt()), submit.label());
+        }
         return all.stream().map(ToGateway.Submit::label).toList();
     }
 
+    /** Denies, as a leader does, only an attempt that has passed the one that it names. */
     private void commitAll() {
-        inFlight.forEach(attempt -> commit(attempt, ++time));
+        for (Attempt attempt : inFlight) {
+            if (attempt.parts().stream()
+                    .flatMap(part -> part.guards().stream())
+                    .allMatch(guard -> !(guard instanceof Guard.Follows) || committedLinks.contains(guard))) {
+                committedLinks.add(nameOf(attempt));
+                committed.add(labels.get(nameOf(attempt)));
+                commit(attempt, ++time);
+            } else {
+                gateway.send(
+                        new ToProcess.Denied(attempt.id(), attempt.number(), 7, Denial.of(Denial.Reason.ABANDONED)));
+            }
+        }
         inFlight.clear();
+    }
+
+    private static Guard nameOf(Attempt attempt) {
+        return new Guard.Follows(attempt.id(), attempt.number());
     }
 }

@@ -4,10 +4,13 @@ import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import dev.hawser.client.safety.WriteMarks.Mode;
 import dev.hawser.client.safety.WriteMarks.Name;
+import dev.hawser.kernel.objects.Guard;
+import dev.hawser.kernel.objects.TxId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,13 +32,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call is not sent while an earlier call has a seat that clashes with its own.
  *   <li>A call is never sent once a later one that clashes has been. It is <i>overtaken</i>, and must be refused. A line remembers what has
  *       been sent for as long as an earlier call may still join it.
- *   <li>Blind overwrites may pass each other while a later one, their <i>cover</i>, has yet to be sent. So a backlog takes three round trips at
- *       most, however long it is.
+ *   <li>A blind overwrite need not wait for one that is under way as a link of a <i>chain</i>. It becomes the next link: its attempt names that
+ *       one's, and a leader passes it only if that has committed. A link that is denied may be sent again, since those behind it are denied too.
  * </ol>
  *
- * <p>Take two calls that clash and both commit. If the earlier was sent first, it had its seat, so by rule 1 it had committed before the later
- * was sent. By rule 2 it was not sent second. So they commit in order, unless rule 3 let them pass, and then they have a later cover. The last
- * call has none, and so commits after all others.
+ * <p>Take two calls that clash and both commit. If the earlier was sent first, it had its seat. So by rule 1 it had committed before the later
+ * was sent, or by rule 3 a chain leads from the later's attempt to its own. By rule 2 it was not sent second. So they commit in order.
+ *
+ * <p>A call is a link only while a later one waits behind it. So a few overlapping writes cost the leader nothing, and a backlog takes three
+ * round trips, however long it is.
  *
  * <p>How long to wait for a body whose writes are unknown is policy, and decides only how many calls are refused. Only {@link #begin} may be
  * called off the loop, and only by the one thread.
@@ -45,7 +51,11 @@ public final class WriteOrder<T> {
     /** A body may hang for ever. Once it keeps this many calls or lines in memory, it counts as overtaken wherever it has no seat. */
     private static final int MOST_REMEMBERED = 1 << 18;
 
-    private final Consumer<T> onCovered;
+    /** The guard by which a link names the one before it in a share. */
+    public record Link(String share, Guard.Follows guard) {}
+
+    private final Predicate<T> mayBeLink;
+    private final Consumer<T> onFollowed;
     private final Map<Name, Line> lines = new HashMap<>();
 
     /** The lines that have been left empty, and that an earlier call may still join. */
@@ -56,9 +66,10 @@ public final class WriteOrder<T> {
 
     private Place lastBegun = lastSettled;
 
-    /** Takes what to tell of a call that has got a cover, and so may be free to go. */
-    public WriteOrder(Consumer<T> onCovered) {
-        this.onCovered = onCovered;
+    /** Takes what tells whether a call's attempt can carry the guards of a link, and what to tell of a call that may have become free to be one. */
+    public WriteOrder(Predicate<T> mayBeLink, Consumer<T> onFollowed) {
+        this.mayBeLink = mayBeLink;
+        this.onFollowed = onFollowed;
     }
 
     public Place begin(T call) {
@@ -117,6 +128,12 @@ public final class WriteOrder<T> {
         /** Where it has taken a seat after a later call was sent. */
         private Set<Name> joinedLate = Set.of();
 
+        /** What names its attempt, while that is under way as a link. */
+        private Guard.@Nullable Follows asLink;
+
+        /** Those of its last attempt. If that is denied, another behind the same would be too. */
+        private Set<Link> links = Set.of();
+
         private Place(long number, @Nullable T call) {
             this.number = number;
             this.call = call;
@@ -162,7 +179,17 @@ public final class WriteOrder<T> {
             sit(marks.without(entriesFound));
         }
 
+        public void onAttemptFailed() {
+            asLink = null;
+        }
+
+        /** Tells whether its last attempt has named another, and so may have been denied only for that one's sake. */
+        public boolean hasFollowed() {
+            return links.stream().anyMatch(link -> link.guard.attempt() != 0);
+        }
+
         private void settle() {
+            asLink = null;
             mayBeOvertaken = false;
             forgetWhatNobodyNeeds(number);
         }
@@ -197,18 +224,32 @@ public final class WriteOrder<T> {
         public boolean isOvertaken() {
             boolean isOvertaken = false;
             for (Seat seat : seats) {
-                isOvertaken |= joinedLate.contains(seat.line.name)
-                        || (seat.isPassed() && !seat.hasCoverAfter(seat.line.lastSent));
+                isOvertaken |= joinedLate.contains(seat.line.name) || (seat.isPassed() && !seat.hasBeenLink);
             }
             return isOvertaken && mayBeOvertaken;
         }
 
-        /** Must be called before each attempt that writes is handed to any link. */
-        public void beforeSending() {
+        /** Must be called before each attempt that writes is sent. Returns the guards that it must then carry. */
+        public Set<Link> beforeSending(TxId id, int attempt) {
             invariant(blocker() == null && !isOvertaken(), "call %s of a thread is sent out of order", number);
+            boolean isLink = false;
             for (Seat seat : seats) {
                 seat.line.onSent(seat);
+                isLink |= seat.mayLead();
             }
+            links = isLink ? new LinkedHashSet<>() : Set.of();
+            asLink = isLink ? new Guard.Follows(id, attempt) : null;
+            for (int i = 0; isLink && i < seats.size(); i++) {
+                Seat seat = seats.get(i);
+                if (seat.isBlindOverwrite) {
+                    Seat before = seat.before();
+                    seat.hasBeenLink = true;
+                    links.add(new Link(
+                            seat.line.name.share(),
+                            before == null ? Guard.Follows.NOTHING : Objects.requireNonNull(before.place.asLink)));
+                }
+            }
+            return links;
         }
 
         private void sit(WriteMarks next) {
@@ -235,18 +276,18 @@ public final class WriteOrder<T> {
     private final class Seat {
         final Place place;
         final Line line;
-        final Mode mode;
         final @Nullable Object way;
 
-        /** Whether it may pass others, and be passed, under a cover. */
-        boolean isLoose;
+        final boolean isBlindOverwrite;
+
+        /** Whatever has passed it since then is behind it in a chain. */
+        boolean hasBeenLink;
 
         Seat(Place place, Line line, Mode mode, WriteMarks marks) {
             this.place = place;
             this.line = line;
-            this.mode = mode;
             way = marks.wayAt(line.name, mode);
-            isLoose = marks.isBlind && mode == Mode.OVERWRITES;
+            isBlindOverwrite = marks.isBlind && mode == Mode.OVERWRITES;
         }
 
         boolean commutesWith(@Nullable Object otherWay) {
@@ -265,22 +306,23 @@ public final class WriteOrder<T> {
             } else if (way != null) {
                 return valueOf(crowd.all.lowerEntry(crowd.firstOfAlike.floor(place.number)));
             }
-            TreeMap<Long, Seat> clashing = isLoose && hasCoverAfter(place.number) ? crowd.notLoose : crowd.all;
-            return valueOf(clashing.lowerEntry(place.number));
+            Seat before = before();
+            Guard.Follows link = before != null && before.hasBeenLink ? before.place.asLink : null;
+            return link != null && mayLead() && !place.links.contains(new Link(line.name.share(), link))
+                    ? null
+                    : before;
         }
 
-        /** Tells whether the next seat after that number overwrites this one. */
-        boolean hasCoverAfter(long number) {
-            Seat cover =
-                    line.crowd == null || mode == Mode.COMMUTES ? null : valueOf(line.crowd.all.higherEntry(number));
-            if (cover == null || cover.mode != Mode.OVERWRITES || !cover.place.marks.isBlind) {
-                return false;
-            }
-            // A call in between that reads the entry would see the fields in any order.
-            Crowd ofEntry =
-                    line.name.field() == null ? null : Objects.requireNonNull(lines.get(line.name.entry())).crowd;
-            Long reader = ofEntry == null ? null : ofEntry.notCommuting.higherKey(number);
-            return reader == null || reader > cover.place.number;
+        @Nullable
+        Seat before() {
+            return line.crowd == null ? null : valueOf(line.crowd.all.lowerEntry(place.number));
+        }
+
+        /** Tells whether the next seat could follow it in a chain. */
+        boolean mayLead() {
+            Seat next =
+                    line.crowd == null || !isBlindOverwrite ? null : valueOf(line.crowd.all.higherEntry(place.number));
+            return next != null && next.isBlindOverwrite && place.call != null && mayBeLink.test(place.call);
         }
 
         private @Nullable Seat valueOf(Map.@Nullable Entry<Long, Seat> entry) {
@@ -329,9 +371,9 @@ public final class WriteOrder<T> {
             sole = null;
             crowd = all;
             all.add(seat);
-            Map.Entry<Long, Seat> before = seat.isLoose ? all.all.lowerEntry(seat.place.number) : null;
+            Map.Entry<Long, Seat> before = seat.isBlindOverwrite ? all.all.lowerEntry(seat.place.number) : null;
             if (before != null) {
-                onCovered.accept(Objects.requireNonNull(before.getValue().place.call));
+                onFollowed.accept(Objects.requireNonNull(before.getValue().place.call));
             }
         }
 
@@ -351,42 +393,24 @@ public final class WriteOrder<T> {
                 lastSent = seat.place.number;
                 lastWay = seat.way;
             }
-            // Nothing passes a write that has gone alone, so that a short backlog stays in order and typed text does
-            // not flicker.
-            if (seat.isLoose && !seat.hasCoverAfter(seat.place.number)) {
-                seat.isLoose = false;
-                if (crowd != null) {
-                    crowd.add(seat);
-                }
-            }
         }
     }
 
     /** The seats of a line, by the numbers of their calls. */
     private final class Crowd {
         final TreeMap<Long, Seat> all = new TreeMap<>();
-        final TreeMap<Long, Seat> notCommuting = new TreeMap<>();
-        final TreeMap<Long, Seat> notLoose = new TreeMap<>();
 
         /** Those that commute, but not with the seat before them. */
         final TreeSet<Long> firstOfAlike = new TreeSet<>();
 
         void add(Seat seat) {
             all.put(seat.place.number, seat);
-            if (seat.mode != Mode.COMMUTES) {
-                notCommuting.put(seat.place.number, seat);
-            }
-            if (!seat.isLoose) {
-                notLoose.put(seat.place.number, seat);
-            }
             regroup(all.ceilingEntry(seat.place.number));
             regroup(all.higherEntry(seat.place.number));
         }
 
         void remove(Seat seat) {
             all.remove(seat.place.number);
-            notCommuting.remove(seat.place.number);
-            notLoose.remove(seat.place.number);
             firstOfAlike.remove(seat.place.number);
             regroup(all.higherEntry(seat.place.number));
         }

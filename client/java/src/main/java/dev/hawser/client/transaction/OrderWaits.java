@@ -58,7 +58,8 @@ final class OrderWaits {
 
     /** The calls of one thread. */
     private static final class Sequence {
-        final WriteOrder<Member> order = new WriteOrder<>(Member::wake);
+        final WriteOrder<Member> order =
+                new WriteOrder<>(member -> member.call != null && member.call.mayBeLink(), Member::wake);
 
         /** Few lines last until a sweep, which makes these. */
         final Map<Name, WaitForecast> forecasts = new HashMap<>();
@@ -153,6 +154,15 @@ final class OrderWaits {
                 if (stoppedAt != null) {
                     place.onRunStoppedAt(new Name(stoppedAt.share(), stoppedAt.key()));
                 }
+            }
+        }
+
+        /** Makes the attempt a link of a chain if it is to be one, which later calls may then follow. */
+        void beforeSending(Submission attempt) {
+            Set<WriteOrder.Link> links = place.beforeSending(attempt.attempt.id(), attempt.number);
+            if (!links.isEmpty()) {
+                attempt.add(links);
+                wakeWaiters();
             }
         }
 

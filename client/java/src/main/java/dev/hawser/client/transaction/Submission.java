@@ -5,6 +5,7 @@ import dev.hawser.client.raw.KeyNames;
 import dev.hawser.client.raw.OtherForms;
 import dev.hawser.client.raw.ReturnedFields;
 import dev.hawser.client.safety.WriteMarks;
+import dev.hawser.client.safety.WriteOrder;
 import dev.hawser.client.view.ShareHandle;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.MalformedException;
@@ -50,8 +51,12 @@ final class Submission {
 
     private static final int MOST_SCRATCH_BYTES = 8 << 10;
 
-    final Attempt attempt;
-    final byte[] message;
+    // These change only if it becomes a link of a chain, just before it is sent.
+    Attempt attempt;
+    byte[] message;
+
+    private final String label;
+    private final List<Integer> groups;
     final List<ReturnedFields> results;
 
     // The loop asks for these often, and would else wait for memory that another core wrote.
@@ -137,7 +142,8 @@ final class Submission {
         }
         ByteWriter out =
                 writerFor(HEAD_BYTES + USUAL_BYTES_PER_ITEM * items + (int) Math.min(fieldBytes, Attempt.MAX_BYTES));
-        new ToGateway.Submit(attempt, groupsOfMovedShares(), label).write(out);
+        groups = groupsOfMovedShares();
+        new ToGateway.Submit(attempt, groups, label).write(out);
         if (out.size() > Attempt.MAX_BYTES) {
             throw new Unsendable(
                     RefusalReason.TOO_LARGE,
@@ -146,6 +152,7 @@ final class Submission {
         }
         message = out.takeArray();
         this.number = number;
+        this.label = label;
         bytes = message.length;
         writes = !attempt.writesNothing();
         touchesNothing = shares.isEmpty();
@@ -155,6 +162,32 @@ final class Submission {
         for (int i = 0; i < lineHashes.length; i++) {
             lineHashes[i] = keyAt(i).hash;
         }
+    }
+
+    /** Tells whether it would stay within the limits with a guard more for each of its marks. */
+    boolean hasRoomForLinks(int mostBytes) {
+        int most = marks.names().size();
+        return bytes + (long) most * Guard.Follows.MAX_BYTES <= mostBytes
+                && attempt.itemCount() + shares.size() + most <= Attempt.MAX_ITEMS;
+    }
+
+    void add(Set<WriteOrder.Link> links) {
+        List<Part> parts = new ArrayList<>(attempt.parts());
+        for (int i = 0; i < parts.size(); i++) {
+            String share = shares.get(i).name();
+            parts.set(
+                    i,
+                    withGuards(
+                            parts.get(i),
+                            links.stream()
+                                    .filter(link -> link.share().equals(share))
+                                    .map(WriteOrder.Link::guard)
+                                    .toList()));
+        }
+        attempt = attempt.withParts(parts);
+        var out = new ByteWriter(bytes + links.size() * Guard.Follows.MAX_BYTES);
+        new ToGateway.Submit(attempt, groups, label).write(out);
+        message = out.takeArray();
     }
 
     private static ByteWriter writerFor(int bytes) {
@@ -210,7 +243,7 @@ final class Submission {
             ShareHandle share = shares.get(i);
             Part part = attempt.parts().get(i);
             part.guards().stream()
-                    .filter(guard -> !(guard instanceof Guard.Declaration))
+                    .filter(guard -> !(guard instanceof Guard.Declaration || guard instanceof Guard.Follows))
                     .forEach(guard -> keys.add(new ShareKey(share, guard.key())));
             part.writes().stream()
                     .filter(write -> write instanceof Write.Compute || write instanceof Change.Add)

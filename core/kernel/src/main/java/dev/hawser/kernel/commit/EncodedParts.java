@@ -207,7 +207,8 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
             if (kind == Guard.KEYS_OF_FORM
                     || kind == Guard.FLOAT_FIELD
                     || kind == Guard.SAMPLED_TYPES
-                    || kind == Guard.ONLY_KNOWN_FIELDS) {
+                    || kind == Guard.ONLY_KNOWN_FIELDS
+                    || kind == Guard.FOLLOWS) {
                 payloadBytes += Guard.read(kind, in).payloadBytes();
                 return;
             }

@@ -21,6 +21,7 @@ public sealed interface Guard {
     int FLOAT_FIELD = 174;
     int SAMPLED_TYPES = 231;
     int ONLY_KNOWN_FIELDS = 232;
+    int FOLLOWS = 233;
 
     Key key();
 
@@ -172,6 +173,38 @@ public sealed interface Guard {
         }
     }
 
+    /**
+     * The attempt is a link of a <i>chain</i>, which commits in its order. It passes only if the link that it names has committed. That one has
+     * the same owner, and has such a guard in the same share. No object breaks it, and a leader that is in any doubt denies it as abandoned.
+     *
+     * @param attempt the number of that attempt, or 0 if the chain begins here
+     */
+    record Follows(long origin, long birth, int attempt) implements Guard {
+        public static final int SINCE_VERSION = 12;
+        public static final int MAX_BYTES = 32;
+        public static final Follows NOTHING = new Follows(0, 0, 0);
+
+        public Follows(TxId id, int attempt) {
+            this(id.origin(), id.birth(), attempt);
+        }
+
+        @Override
+        public Key key() {
+            return Key.EMPTY;
+        }
+
+        @Override
+        public boolean holdsFor(byte @Nullable [] object) {
+            return true;
+        }
+
+        @Override
+        public void write(ByteWriter out) {
+            key().write(out.writeByte(FOLLOWS));
+            out.writeLong(origin).writeVarint(birth).writeVarint(attempt);
+        }
+    }
+
     static Guard read(ByteReader in) {
         return read(in.readByte(), in);
     }
@@ -186,6 +219,10 @@ public sealed interface Guard {
             case FLOAT_FIELD -> new FloatField(key, in.readString());
             case SAMPLED_TYPES -> new SampledTypes(key, KeyRange.read(in), in.readBytes());
             case ONLY_KNOWN_FIELDS -> new OnlyKnownFields(key, in.readBytes());
+            case FOLLOWS -> {
+                ByteReader.require(key.length() == 0, "a link of a chain has a key");
+                yield new Follows(in.readLong(), in.readVarint(), in.readInt());
+            }
             default -> throw new MalformedException("unknown kind of guard " + kind);
         };
     }
