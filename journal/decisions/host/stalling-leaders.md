@@ -1,6 +1,6 @@
 # Telling a starved leader from a busy one
 
-**Status: current.** It replaces the means of [best-leader](best-leader.md).
+**Status: current.** It replaces the means of [best-leader](best-leader.md). [quickest-host](quickest-host.md) adds a measure for short slices.
 
 ## The problem
 

@@ -96,6 +96,9 @@ public final class Server {
     /** The name of the loop that loads and folds a gateway's copies of shares. */
     public static final String COPIES_LOOP = "copies";
 
+    /** How the names of the loops that change the objects begin. */
+    public static final String OBJECTS_LOOPS = "objects-";
+
     /** The name of the loop that only measures how late it is woken. */
     public static final String STALLS_LOOP = "stalls";
 
@@ -189,7 +192,7 @@ public final class Server {
                 loop, Courier.sendingAhead(world.mesh(), loop, clock), copy, paths, settings.seeds(), this::fitness);
         membership = new Membership(self, world, control);
         stalls = new StallMeter(world.loop(STALLS_LOOP), settings.silence());
-        roundTrips = new RoundTrips(control, courier, stalls);
+        roundTrips = new RoundTrips(control, courier, stalls, world::hostTimes);
         placer = new Placer(control, roundTrips);
         merger = new Merger(control);
         gatherer = new Gatherer(control);
@@ -244,7 +247,7 @@ public final class Server {
                                 heap,
                                 world.meters(),
                                 Objects.requireNonNull(history),
-                                loops(world, "objects-", settings.storeLoops()),
+                                loops(world, OBJECTS_LOOPS, settings.storeLoops()),
                                 shadow == null ? Understudy.NONE : shadow),
                         world.meters(),
                         replicaLimit,

@@ -8,6 +8,7 @@ import dev.hawser.server.admin.Usage;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
+import dev.hawser.server.placement.HostTimes;
 import dev.hawser.server.shadow.Shadow;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +77,11 @@ public interface World {
     /** Returns the processor time that the calling loop's thread has used. */
     default long threadMicros() {
         return 0;
+    }
+
+    /** Reads how the machine has served this server. The control loop calls it. */
+    default HostTimes hostTimes() {
+        return HostTimes.NONE;
     }
 
     /** Measures the process. It is called on a loop that may block. */

@@ -47,6 +47,7 @@ public final class Liveness {
         volatile @Nullable Heard heard;
         volatile long latencyMicros;
         volatile double stalledPercent;
+        volatile HostPace pace = HostPace.UNKNOWN;
     }
 
     Liveness(int self, LongSupplier monotonicMicros, Silence silence) {
@@ -91,10 +92,16 @@ public final class Liveness {
         return peer == null ? 0 : (int) peer.stalledPercent;
     }
 
+    public HostPace paceOf(int store) {
+        Peer peer = peers.get(store);
+        return peer == null ? HostPace.UNKNOWN : peer.pace;
+    }
+
     public void onPing(int store, ToServer.Ping ping) {
         Peer peer = peer(store);
         double before = peer.stalledPercent;
         peer.latencyMicros = ping.latencyMicros();
+        peer.pace = peer.pace.with(ping);
         peer.stalledPercent = before + (ping.stalledPercent() - before) / AVERAGED_PINGS;
     }
 

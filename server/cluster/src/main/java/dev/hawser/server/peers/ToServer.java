@@ -135,12 +135,17 @@ public sealed interface ToServer extends Message {
      * Times a round trip from a store, and tells what such round trips have shown of that store, or 0.
      *
      * @param stalledPercent for what part of the time since its last ping the store has stood still
+     * @param withheldPercent what part of the processor time that its machine wanted meanwhile the host has withheld
+     * @param applyingMillicores what changing the objects has taken meanwhile
      */
     @Kind(90)
     record Ping(
             @Fixed long sentAtMicros,
             long latencyMicros,
-            @OptionalField(1) int stalledPercent) implements ToServer {
+            @OptionalField(1) int stalledPercent,
+            @OptionalField(2) int withheldPercent,
+            @OptionalField(3) int applyingMillicores)
+            implements ToServer {
         public static final int STALLS_VERSION = 11;
     }
 

@@ -93,7 +93,7 @@ final class LeadTransfers {
                 .filter(server -> !control.paths().liveness().isFarBusier(server))
                 .toList();
         List<Integer> fit = others.isEmpty() ? candidates : others;
-        List<Integer> slower = RoundTrips.slowerOf(fit, control.paths());
+        List<Integer> slower = RoundTrips.slowerOf(fit, control);
         return warmest(fit.stream().filter(server -> !slower.contains(server)).toList());
     }
 

@@ -149,7 +149,7 @@ final class ReplicaSupervisor {
                 status.voters().stream()
                         .filter(voter -> voter != status.leader())
                         .toList(),
-                control.paths()));
+                control));
         watchProgress(status);
         passOnWatermark();
         Directory directory = control.copy().latest();

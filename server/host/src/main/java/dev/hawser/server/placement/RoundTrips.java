@@ -7,19 +7,22 @@ import dev.hawser.server.directory.Member;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Liveness;
-import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToServer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures each store's <em>latency</em>, which is what a commit would spend in the network if that store led: the round trip to the median
- * gateway, plus that to the quickest other store, plus a thread's waking for each. Its pings also tell the others how much it {@linkplain StallMeter stalls}.
+ * gateway, plus that to the quickest other store, plus a thread's waking for each. Its pings also tell the others how much it {@linkplain StallMeter stalls},
+ * and how well its machine serves it.
  *
  * <p>A leader is compared with its followers, so the figure must not rise with the load. Pings therefore go between control loops, and a round
  * trip is the lower quartile of the last few, which have met no queue.
@@ -36,12 +39,16 @@ public final class RoundTrips {
     private final Control control;
     private final Courier courier;
     private final StallMeter stalls;
+    private final Supplier<HostTimes> hostClock;
     private final StallingLeaders stallingLeaders;
     private final Map<Integer, Deque<Long>> lastMicrosByPeer = new HashMap<>();
     private final Map<Integer, Long> unburdenedByStore = new HashMap<>();
     private long ticks;
+    private @Nullable HostTimes lastTimes;
+    private long lastTimesAtMicros;
 
-    public RoundTrips(Control control, Courier courier, StallMeter stalls) {
+    public RoundTrips(Control control, Courier courier, StallMeter stalls, Supplier<HostTimes> hostClock) {
+        this.hostClock = hostClock;
         this.control = control;
         this.courier = courier;
         this.stalls = stalls;
@@ -53,25 +60,36 @@ public final class RoundTrips {
         return unburdenedByStore.getOrDefault(store, 0L);
     }
 
-    /** Returns those of the stores that are clearly slower than the best. Such a choice costs nothing, so a small difference will do. */
-    static List<Integer> slowerOf(List<Integer> stores, Paths paths) {
-        Liveness liveness = paths.liveness();
+    /**
+     * Returns those of a group's followers that would lead clearly worse than another. Such a choice costs nothing, so a small difference will do.
+     * Stalls weigh most, then a far longer way, then the machine, and last a somewhat longer way.
+     */
+    static List<Integer> slowerOf(List<Integer> stores, Control control) {
+        Liveness liveness = control.paths().liveness();
         int leastPercent = stores.stream()
                 .filter(liveness::isUp)
                 .mapToInt(liveness::stalledPercent)
                 .min()
                 .orElse(0);
-        Predicate<Integer> isStalling =
-                store -> liveness.stalledPercent(store) >= leastPercent + StallingLeaders.CLEAR_PERCENT;
-        long bestMicros = stores.stream()
-                .filter(isStalling.negate())
+        List<Integer> best = new ArrayList<>(stores);
+        best.removeIf(store -> liveness.stalledPercent(store) >= leastPercent + StallingLeaders.CLEAR_PERCENT);
+        long nearMicros = leastLatencyOf(best, liveness);
+        best.removeIf(store -> StoreChoice.isFarLonger(liveness.latencyMicros(store), nearMicros));
+        Directory directory = control.copy().latest();
+        if (directory != null) {
+            best.removeAll(SlowHosts.slowerOf(best, liveness, directory.layout()));
+        }
+        long bestMicros = leastLatencyOf(best, liveness);
+        best.removeIf(store -> liveness.latencyMicros(store) > bestMicros * 6 / 5 + CLEAR_MICROS);
+        return stores.stream().filter(store -> !best.contains(store)).toList();
+    }
+
+    private static long leastLatencyOf(List<Integer> stores, Liveness liveness) {
+        return stores.stream()
                 .mapToLong(liveness::latencyMicros)
                 .filter(micros -> micros > 0)
                 .min()
                 .orElse(0);
-        return stores.stream()
-                .filter(isStalling.or(store -> liveness.latencyMicros(store) > bestMicros * 6 / 5 + CLEAR_MICROS))
-                .toList();
     }
 
     private void note(int store, ToServer.Ping ping) {
@@ -105,8 +123,20 @@ public final class RoundTrips {
                 ? 0
                 : toGateways[(toGateways.length - 1) / 2] + toStores[0] + 2 * stalls.wakingMicros();
         int stalledPercent = stalls.takePercent();
-        boolean tellsStalls = directory.releases().version() >= ToServer.Ping.STALLS_VERSION;
-        var ping = new ToServer.Ping(control.loop().nowMicros(), latency, tellsStalls ? stalledPercent : 0);
+        HostTimes times = hostClock.get();
+        HostTimes before = lastTimes == null ? times : lastTimes;
+        long now = control.loop().nowMicros();
+        long elapsedMicros = Math.max(1, now - lastTimesAtMicros);
+        lastTimes = times;
+        lastTimesAtMicros = now;
+        var ping = directory.releases().version() < ToServer.Ping.STALLS_VERSION
+                ? new ToServer.Ping(now, latency, 0, 0, 0)
+                : new ToServer.Ping(
+                        now,
+                        latency,
+                        stalledPercent,
+                        times.withheldPercentSince(before, elapsedMicros),
+                        times.applyingMillicoresSince(before, elapsedMicros));
         note(control.self(), ping);
         peers.forEach(peer -> courier.send(Mailbox.ofServer(peer.id()), ping));
     }

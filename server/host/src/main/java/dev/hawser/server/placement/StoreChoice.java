@@ -5,6 +5,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.peers.Leaders;
+import dev.hawser.server.peers.Liveness;
 import dev.hawser.server.peers.Paths;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Leading itself raises a store's latency, by an amount that only a handover can show. So each handover is also a trial. As far as the
  * latency has moved with the lead, it is taken to be that <em>burden</em>, and is added to every follower's. It runs on the control loop.
+ *
+ * <p>A lead also moves to a follower that is about as near, and whose {@linkplain SlowHosts machine is clearly better}.
  */
 final class StoreChoice {
     private static final double FACTOR = 1.5;
@@ -61,6 +64,8 @@ final class StoreChoice {
 
     private final Map<Integer, Integer> slowFollowerTicks = new HashMap<>();
 
+    private final Map<Integer, SlowHosts> hostsByGroup = new HashMap<>();
+    private final Map<Integer, SlowHosts.Quicker> quickerByGroup = new HashMap<>();
     private final Map<Integer, Integer> handingOverInTerm = new HashMap<>();
 
     private @Nullable Change trial;
@@ -95,6 +100,7 @@ final class StoreChoice {
         for (GroupEntry group : layout.groups()) {
             boolean hasSlowLeader =
                     ticks >= graceEndTick && betterLeader(group, layout, health).isPresent();
+            compareHosts(group, layout, health);
             count(slowLeaderTicks, LEADER_PATIENCE_TICKS, group, hasSlowLeader);
             count(
                     slowFollowerTicks,
@@ -102,6 +108,25 @@ final class StoreChoice {
                     group,
                     betterFollower(group, layout, health).isPresent());
         }
+    }
+
+    private void compareHosts(GroupEntry group, Layout layout, Planner.Health health) {
+        int leader = leaderOf(group);
+        Liveness liveness = paths.liveness();
+        List<Integer> rivals = candidates(group, layout, health)
+                .filter(store -> leader == group.preferredLeader() && store != leader && leaders.isAnyAtWork())
+                .filter(store -> !isFarLonger(liveness.latencyMicros(store), liveness.latencyMicros(leader)))
+                .filter(store -> liveness.stalledPercent(store)
+                        < liveness.stalledPercent(leader) + StallingLeaders.CLEAR_PERCENT)
+                .toList();
+        quickerByGroup.remove(group.number());
+        hostsOf(group)
+                .tick(leader, termOf(group), rivals, layout)
+                .ifPresent(quicker -> quickerByGroup.put(group.number(), quicker));
+    }
+
+    private SlowHosts hostsOf(GroupEntry group) {
+        return hostsByGroup.computeIfAbsent(group.number(), unused -> new SlowHosts(paths.liveness()));
     }
 
     private static void count(Map<Integer, Integer> slowTicks, int most, GroupEntry group, boolean isSlow) {
@@ -113,11 +138,13 @@ final class StoreChoice {
     Optional<Step> next(Layout layout, Planner.Health health) {
         for (GroupEntry group : layout.groups()) {
             Optional<Step> step = chooseSuccessor(group, layout, health)
+                    .or(() -> leaveHost(group))
                     .or(() -> beginTrial(group, layout, health))
                     .or(() -> moveFollower(group, layout, health));
             if (step.isPresent()) {
                 slowLeaderTicks.clear();
                 slowFollowerTicks.clear();
+                quickerByGroup.clear();
                 return step;
             }
         }
@@ -142,6 +169,20 @@ final class StoreChoice {
         return Optional.of(farBetter(leader, roundTrips.unburdenedMicros(leader), candidates(group, layout, health), 0)
                 .map(change -> handOver(group, change))
                 .orElse(stay));
+    }
+
+    private Optional<Step> leaveHost(GroupEntry group) {
+        return Optional.ofNullable(quickerByGroup.get(group.number())).map(quicker -> {
+            hostsOf(group).onMove();
+            return handOver(
+                    group,
+                    quicker.store(),
+                    String.format(
+                            Locale.ROOT,
+                            "because the machine of server %d is %.1f times as slow, counting the time that its host withholds",
+                            leaderOf(group),
+                            quicker.factor()));
+        });
     }
 
     private Optional<Step> beginTrial(GroupEntry group, Layout layout, Planner.Health health) {
@@ -169,10 +210,14 @@ final class StoreChoice {
     }
 
     private Step handOver(GroupEntry group, Change change) {
+        return handOver(group, change.to, change.reason());
+    }
+
+    private Step handOver(GroupEntry group, int to, String reason) {
         handingOverInTerm.put(group.number(), termOf(group));
         return new Step(
-                new Command.Prefer(group.number(), change.to),
-                "Moving the lead of group %d to server %d, %s".formatted(group.number(), change.to, change.reason()));
+                new Command.Prefer(group.number(), to),
+                "Moving the lead of group %d to server %d, %s".formatted(group.number(), to, reason));
     }
 
     private Optional<Change> betterLeader(GroupEntry group, Layout layout, Planner.Health health) {
@@ -213,7 +258,11 @@ final class StoreChoice {
                 .filter(change -> paths.liveness().stalledPercent(from) < StallingLeaders.CLEAR_PERCENT)
                 .filter(change -> change.to != from && change.toMicros > 0)
                 .min(Comparator.comparingLong(Change::toMicros))
-                .filter(change -> fromMicros > FACTOR * (change.toMicros + addedMicros) + NOTICEABLE_MICROS);
+                .filter(change -> isFarLonger(fromMicros, change.toMicros + addedMicros));
+    }
+
+    static boolean isFarLonger(long latencyMicros, long otherMicros) {
+        return latencyMicros > FACTOR * otherMicros + NOTICEABLE_MICROS;
     }
 
     private Stream<Integer> candidates(GroupEntry group, Layout layout, Planner.Health health) {

@@ -25,6 +25,9 @@
  * ten minutes. A follower with a clearly worse latency stands last in an election, and is passed over in a handover.
  * The winner of an election keeps the lead, unless it leads another group or was known to be far slower.
  *
+ * <p>The pings also tell how much of a store's time its host withholds, and what applying the commits costs it. If by those its machine is
+ * over a quarter slower than such a follower's, the lead moves, and the sooner the slower it is (journal/decisions/host/quickest-host.md).
+ *
  * <p>Among several groups, a server that leads far more slowly than the others, as one on a failing host does, is made
  * to lead nothing for up to ten minutes. As a follower it delays nobody (journal/decisions/host/slow-leaders.md). Nor is a lead handed
  * to a server whose loops wait far longer for a processor than the leader's do, unless the leader must go and there is

@@ -21,6 +21,7 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
+import dev.hawser.server.placement.HostTimes;
 import dev.hawser.server.shadow.Shadow;
 import dev.hawser.server.store.history.HistorySettings;
 import dev.hawser.simulation.world.Dice;
@@ -51,6 +52,9 @@ public final class SimulatedServer {
     private double clockRate = 1;
     private int busyPercent;
     private long busySinceMicros;
+    private HostTimes earlierHostTimes = HostTimes.NONE;
+    private HostTimes hostTimesPerSecond = HostTimes.NONE;
+    private long hostSinceMicros;
     private long earlierThreadMicros;
     private long timeOfDayErrorMicros;
     private Versions versions = Versions.CLUSTER;
@@ -161,6 +165,24 @@ public final class SimulatedServer {
         earlierThreadMicros = usedThreadMicros();
         busySinceMicros = cluster.timeline().nowMicros();
         busyPercent = percent;
+    }
+
+    /** Says how its machine seems to serve it from now on, while that uses three cores. Nothing runs any slower for it. */
+    public void setHost(int withheldPercent, int applyingMillicores) {
+        earlierHostTimes = usedHostTimes();
+        hostSinceMicros = cluster.timeline().nowMicros();
+        hostTimesPerSecond = new HostTimes(
+                Micros.ofSeconds(3),
+                Micros.ofSeconds(3) * withheldPercent / (100 - withheldPercent),
+                Micros.ofMillis(applyingMillicores));
+    }
+
+    private HostTimes usedHostTimes() {
+        double seconds = (cluster.timeline().nowMicros() - hostSinceMicros) / 1e6;
+        return new HostTimes(
+                earlierHostTimes.workedMicros() + (long) (seconds * hostTimesPerSecond.workedMicros()),
+                earlierHostTimes.withheldMicros() + (long) (seconds * hostTimesPerSecond.withheldMicros()),
+                earlierHostTimes.applyingMicros() + (long) (seconds * hostTimesPerSecond.applyingMicros()));
     }
 
     private long usedThreadMicros() {
@@ -391,6 +413,11 @@ public final class SimulatedServer {
         @Override
         public long threadMicros() {
             return usedThreadMicros();
+        }
+
+        @Override
+        public HostTimes hostTimes() {
+            return usedHostTimes();
         }
 
         @Override
