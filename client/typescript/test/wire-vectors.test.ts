@@ -328,7 +328,7 @@ delete vectors.toGateway.askForms;
 
 // Only the command line fills closed shares.
 delete vectors.toProcess.closedShares;
-for (const name of ['openToFill', 'listClosed', 'endFilling']) delete vectors.toGateway[name];
+for (const name of ['openToFill', 'listClosed', 'endFilling', 'setFiller']) delete vectors.toGateway[name];
 
 test("a packet of all Java's messages to a process is read as they were meant", () => {
   expect(decodePacket(unhex(Object.values(vectors.toProcess).join('')))).toEqual(toProcess);

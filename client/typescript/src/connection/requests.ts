@@ -26,6 +26,7 @@ interface Replies {
   restoreConsumer: Incoming<'consumers'>;
   listClosed: Incoming<'closedShares'>;
   endFilling: Incoming<'done'>;
+  setFiller: Incoming<'done'>;
   keep: Incoming<'done'>;
   delete: Incoming<'done'>;
   resolve: Incoming<'resolved'>;

@@ -145,6 +145,7 @@ export type ToGateway =
   | { kind: 'restoreConsumer'; request: number; backup: bigint; consumer: ConsumerEntry }
   | { kind: 'listClosed'; request: number }
   | { kind: 'endFilling'; request: number; shares: readonly number[] }
+  | { kind: 'setFiller'; request: number; shares: readonly number[]; filler: bigint }
   | { kind: 'timeLeft'; id: values.TxId; attempt: number; micros: number }
   | { kind: 'findEnd'; request: number; time: number }
   | { kind: 'askForms'; forms: readonly Sought[] };
@@ -455,6 +456,13 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
       out.byte(182);
       out.varint(value.request);
       out.list(value.shares, (out, item) => out.varint(item));
+      return out;
+    }
+    case 'setFiller': {
+      out.byte(184);
+      out.varint(value.request);
+      out.list(value.shares, (out, item) => out.varint(item));
+      out.i64(value.filler);
       return out;
     }
     case 'timeLeft': {

@@ -60,8 +60,15 @@ class ClosedSharesTest {
         cluster.close();
     }
 
-    /** The last box has the number of one that the share in use has, so a unique index stops the import. */
     private SharedMap<Integer, Box> importAPart() throws Exception {
+        SharedMap<Integer, Box> used = prepareAnImportThatFails();
+        assertThat(run("import", lines, "--in-steps").failed()).contains("unique index", "'yard/new', stay closed");
+        assertThat(run("get", "--as-operator", "yard/new").succeeded()).contains("padding");
+        return used;
+    }
+
+    /** The last box has the number of one that the share in use has, so a unique index stops the import. */
+    private SharedMap<Integer, Box> prepareAnImportThatFails() throws Exception {
         SharedMap<Integer, Box> used = boxesIn(hawser.create("yard/used"));
         hawser.run(tx -> used.put(tx, 0, new Box(BOXES - 1, "")));
         run("index", "create", "--unique", "numbers", "yard/*", "boxes", "number")
@@ -74,8 +81,6 @@ class ClosedSharesTest {
                                         .formatted(n, "x".repeat(100_000))
                                         .replace('\'', '"'))
                         .toList());
-        assertThat(run("import", lines).failed()).contains("unique index", "'yard/new', stay closed");
-        assertThat(run("get", "--as-operator", "yard/new").succeeded()).contains("padding");
         return used;
     }
 
@@ -144,16 +149,30 @@ class ClosedSharesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-consumer-gets-the-parts-of-an-import.md",
-            withExceptions = AssertionError.class)
     void aConsumerGetsAFinishedImportAsOneCommit() throws Exception {
-        SharedMap<Integer, Box> used = importAPart();
+        SharedMap<Integer, Box> used = prepareAnImportThatFails();
+        assertThat(run("import", lines).failed()).contains("unique index", "'yard/new', stay closed");
         hawser.run(tx -> used.delete(tx, 0));
         run("import", lines).succeeded();
 
         assertThat(hawser.history(HistoryQuery.of("yard/new").collection("boxes")))
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-consumer-gets-the-parts-of-an-import.md",
+            withExceptions = AssertionError.class)
+    void aConsumerGetsAnImportThatNoCommitHoldsAsOne() throws Exception {
+        Files.write(
+                lines,
+                IntStream.range(0, 1_025)
+                        .mapToObj("{\"share\":\"yard/%d\",\"collection\":\"slots\",\"key\":1,\"value\":1}"::formatted)
+                        .toList());
+        run("import", lines).succeeded();
+
+        assertThat(hawser.history(HistoryQuery.of("yard/*").collection("slots")).count())
+                .isEqualTo(1);
     }
 
     @Test

@@ -34,8 +34,18 @@ public final class BulkWriter {
     /** A server that stalls under the load seems to be away, as does one that fails over. Both are back within so many rests. */
     private static final int MOST_RESTS_IN_AN_OUTAGE = 10;
 
+    /** Says that a transaction has not committed, and never will. */
+    public static class RejectedException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        /** A body may throw one too. */
+        public RejectedException(String message) {
+            super(message);
+        }
+    }
+
     /** Says that a unique index has refused a transaction. */
-    public static final class DuplicateException extends IllegalStateException {
+    public static final class DuplicateException extends RejectedException {
         private static final long serialVersionUID = 1;
 
         private DuplicateException(String message) {
@@ -181,14 +191,14 @@ public final class BulkWriter {
         try {
             outcome = call.outcome.join();
         } catch (CompletionException failed) {
-            throw new IllegalStateException(
-                    "The " + job + " was stopped: "
-                            + Objects.requireNonNullElse(failed.getCause(), failed)
-                                    .getMessage(),
-                    failed);
+            Throwable cause = Objects.requireNonNullElse(failed.getCause(), failed);
+            String message = "The " + job + " was stopped: " + cause.getMessage();
+            throw cause instanceof RejectedException
+                    ? new RejectedException(message)
+                    : new IllegalStateException(message, failed);
         }
         if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
-            throw new IllegalStateException(
+            throw new RejectedException(
                     ("The data does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
                                     + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.")
                             .formatted(job));
@@ -198,7 +208,10 @@ public final class BulkWriter {
                     "A unique index has stopped the %s, as another entry would get the same value as %s. Mend that, and run it again."
                             .formatted(job, Objects.toString(aborted.conflict(), "an earlier one"))));
         } else if (!(outcome instanceof Outcome.Committed)) {
-            throw new IllegalStateException("The " + job + " was interrupted: " + outcome + ". Run it again to go on.");
+            String message = "The " + job + " was interrupted: " + outcome + ". Run it again to go on.";
+            throw outcome instanceof Outcome.Unknown
+                    ? new IllegalStateException(message)
+                    : new RejectedException(message);
         }
     }
 }

@@ -6,6 +6,7 @@ import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.cli.common.UnheldLease;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
+import dev.hawser.client.collections.InOrder;
 import dev.hawser.client.copy.PageCursor;
 import dev.hawser.client.copy.Pages;
 import dev.hawser.client.raw.RawTransaction;
@@ -15,6 +16,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.Reference;
+import dev.hawser.kernel.wire.ClosedShare;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +29,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Creates shares closed, and fills them in many transactions. No application can use them meanwhile, so a later run simply writes what they
+ * Creates shares closed, and fills them in one transaction or in many. No application can use them meanwhile, so a later run simply writes what they
  * lack. Each transaction reads the share's {@link LoadNote}, so one that comes after the end of another run writes nothing.
  */
 public final class Filling {
@@ -121,23 +123,63 @@ public final class Filling {
 
     /** Writes what its shares lack of those in the spool. Without a redirect, references stay as they are. */
     public void fill(Spool spool, @Nullable UnaryOperator<Reference> redirect) {
-        List<ListedShare> own = spool.shares().stream()
-                .filter(share -> ids.containsKey(share.name()))
-                .toList();
-        for (List<ListedShare> batch : Batches.bySize(own, spool)) {
+        for (List<ListedShare> batch : Batches.bySize(ownIn(spool), spool)) {
             List<Share> opened = generations.open(batch);
-            for (ListedShare share : batch) {
-                // A restore keeps the notes of imports, so that those are still not repeated.
-                Pages objects = LoadNote.removeFrom(spool.read(share), note -> begun.run() > 0 || note.run() == 0);
-                fill(share.name(), Arrival.of(objects, redirect));
-            }
+            batch.forEach(share -> fill(share.name(), arrivalOf(share, spool, redirect), CommitSize.STEP_BYTES));
             submitPending();
             closeOnceWritten(opened);
         }
         writes.awaitAll();
     }
 
-    private void fill(String share, Arrival wanted) {
+    /** Tells whether one commit holds all its shares, beside other changes of this size. */
+    boolean fitsBeside(CommitSize others, int commitLimit, Spool spool, @Nullable UnaryOperator<Reference> redirect) {
+        List<ListedShare> own = ownIn(spool);
+        var size = new CommitSize();
+        size.add(others);
+        own.forEach(share -> size.addShare());
+        if (own.stream().mapToLong(spool::bytesOf).sum() > commitLimit) {
+            return false;
+        }
+        for (int i = 0; i < own.size() && size.fits(commitLimit); i++) {
+            Arrival wanted = arrivalOf(own.get(i), spool, redirect);
+            InOrder.scan(wanted.objects(), KeyRange.ORDINARY, (key, object) -> {
+                var put = new Change.Put(key, object);
+                UnheldLease lease = wanted.leased().leaseOf(put);
+                if (lease == null) {
+                    size.write(put);
+                } else {
+                    size.write(lease);
+                }
+            });
+        }
+        return size.fits(commitLimit);
+    }
+
+    /** Leaves it to the committer to write, in one transaction, all that {@link #fill} would. */
+    void fillAtOnce(
+            Spool spool,
+            @Nullable UnaryOperator<Reference> redirect,
+            Consumer<List<Consumer<RawTransaction>>> committer) {
+        List<ListedShare> own = ownIn(spool);
+        List<Share> opened = own.isEmpty() ? List.of() : generations.open(own);
+        own.forEach(share -> fill(share.name(), arrivalOf(share, spool, redirect), Long.MAX_VALUE));
+        committer.accept(takePending());
+        opened.forEach(Share::close);
+    }
+
+    private List<ListedShare> ownIn(Spool spool) {
+        return spool.shares().stream()
+                .filter(share -> ids.containsKey(share.name()))
+                .toList();
+    }
+
+    /** A restore keeps the notes of imports, so that those are still not repeated. */
+    private Arrival arrivalOf(ListedShare share, Spool spool, @Nullable UnaryOperator<Reference> redirect) {
+        return Arrival.of(LoadNote.removeFrom(spool.read(share), note -> begun.run() > 0 || note.run() == 0), redirect);
+    }
+
+    private void fill(String share, Arrival wanted, long stepBytes) {
         Pages held = Batches.heldIn(hawser, share);
         List<Change.Put> puts = new ArrayList<>();
         for (PageCursor cursor = wanted.objects().scan(KeyRange.ORDINARY); cursor.next(); ) {
@@ -146,7 +188,7 @@ public final class Filling {
                 puts.add(put);
                 pendingBytes += CommitSize.bytesOf(put);
             }
-            if (pendingBytes >= CommitSize.STEP_BYTES) {
+            if (pendingBytes >= stepBytes) {
                 pending.add(writing(share, puts, wanted.leased()));
                 puts = new ArrayList<>();
                 submitPending();
@@ -174,12 +216,17 @@ public final class Filling {
     }
 
     private void submitPending() {
-        List<Consumer<RawTransaction>> parts = List.copyOf(pending);
+        List<Consumer<RawTransaction>> parts = takePending();
         if (!parts.isEmpty()) {
             writes.submit(tx -> parts.forEach(part -> part.accept(tx)));
         }
+    }
+
+    private List<Consumer<RawTransaction>> takePending() {
+        List<Consumer<RawTransaction>> parts = List.copyOf(pending);
         pending.clear();
         pendingBytes = 0;
+        return parts;
     }
 
     private void closeOnceWritten(List<Share> shares) {
@@ -201,10 +248,19 @@ public final class Filling {
     /** Notes that the shares are whole, and opens them all at once. */
     void finish() {
         end(LoadNote.finished(begun.run()));
-        hawser.reopen(ids.keySet().stream()
+        hawser.reopen(closed());
+    }
+
+    /** Keeps the shares from lapsing, or lets them again. */
+    void setPinned(boolean isPinned) {
+        hawser.setFiller(closed(), isPinned ? ClosedShare.pinned(begun.filler()) : begun.filler());
+    }
+
+    private List<ClosedShare> closed() {
+        return ids.keySet().stream()
                 .map(generations::closed)
                 .filter(Objects::nonNull)
-                .toList());
+                .toList();
     }
 
     private void end(LoadNote last) {

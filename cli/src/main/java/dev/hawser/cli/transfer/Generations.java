@@ -64,7 +64,7 @@ public final class Generations {
     /** Returns the share if it is closed for this filler. */
     public @Nullable ClosedShare closed(String name) {
         ClosedShare share = closed.get(name);
-        return share != null && share.filler() == filler ? share : null;
+        return share != null && ClosedShare.isSameFiller(share.filler(), filler) ? share : null;
     }
 
     /** Throws if the share cannot be written, as another import or restore has it closed. */

@@ -41,6 +41,7 @@ final class Progress {
     private final boolean hasLostNewShares;
     private final long run;
     private final boolean hasReachedApplications;
+    private boolean hasCommitted;
 
     /** Reads the notes, and throws if the file has been imported and is not to be again. */
     Progress(
@@ -127,6 +128,11 @@ final class Progress {
         return hasReachedApplications;
     }
 
+    /** Tells whether a commit to a share in use is known, of this process or an earlier one. */
+    boolean hasChangedSharesInUse() {
+        return hasReachedApplications || hasCommitted;
+    }
+
     /** Tells whether the new shares were discarded after this run had written to a share in use, and so must be filled again. */
     boolean hasLostNewShares() {
         return hasLostNewShares;
@@ -206,6 +212,7 @@ final class Progress {
 
     void onCommitted(Map<String, LoadNote> written) {
         notes.putAll(written);
+        hasCommitted |= !written.isEmpty();
         Key digest = awaited;
         if (digest != null) {
             written.keySet().forEach(share -> awaiting.put(share, digest));

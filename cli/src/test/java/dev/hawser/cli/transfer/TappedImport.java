@@ -6,6 +6,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.HawserClient;
+import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -56,6 +57,11 @@ final class TappedImport {
     }
 
     List<String> load(List<String> lines, Conflicts conflicts, boolean again, boolean inSteps) throws IOException {
+        return load(lines, conflicts, again, inSteps, inSteps ? SMALL_COMMIT : Attempt.MAX_BYTES);
+    }
+
+    List<String> load(List<String> lines, Conflicts conflicts, boolean again, boolean inSteps, int commitLimit)
+            throws IOException {
         try (var client = (HawserClient) cluster.connect();
                 var scratch = new ScratchFile(folder)) {
             var tapped = (Hawser) Proxy.newProxyInstance(
@@ -70,7 +76,7 @@ final class TappedImport {
                                 staged.spool(),
                                 new BulkWriter(tapped, "import"),
                                 conflicts,
-                                inSteps ? SMALL_COMMIT : client.commitLimit(),
+                                Math.min(commitLimit, client.commitLimit()),
                                 inSteps);
             } finally {
                 sent.forEach(outcome -> outcome.handle((done, failure) -> true).join());

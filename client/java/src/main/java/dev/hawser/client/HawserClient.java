@@ -221,6 +221,15 @@ public final class HawserClient implements Hawser {
         }
     }
 
+    /** Gives an import's shares its other number. See {@link ClosedShare#pinned}. Before version 12 no share lapses, and this does nothing. */
+    public void setFiller(List<ClosedShare> shares, long filler) {
+        List<Integer> ids = shares.stream().map(closed -> closed.share().id()).toList();
+        if (!ids.isEmpty() && engine.connection.speaks(ToGateway.SetFiller.FIRST_VERSION)) {
+            await(() ->
+                    engine.questions.ask(number -> new ToGateway.SetFiller(number, ids, filler), ToProcess.Done.class));
+        }
+    }
+
     /** Returns the size of the largest commit that the cluster takes at present. */
     public int commitLimit() {
         return engine.commitLimit();

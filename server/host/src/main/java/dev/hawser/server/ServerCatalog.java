@@ -331,11 +331,10 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
-    public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
+    public void setFiller(List<Integer> shares, long filler, Loop loop, Answer<Boolean> answer) {
+        Command command = filler == 0 ? new Command.EndFilling(shares) : new Command.SetFiller(shares, filler);
         Answer<Boolean> onLoop = answer.on(loop);
-        control.loop()
-                .execute(() -> control.client()
-                        .submit(new Command.EndFilling(shares), onLoop.after(directory -> onLoop.accept(true))));
+        control.loop().execute(() -> control.client().submit(command, onLoop.after(directory -> onLoop.accept(true))));
     }
 
     @Override

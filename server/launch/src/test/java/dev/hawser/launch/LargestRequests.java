@@ -69,6 +69,7 @@ import dev.hawser.kernel.wire.ToGateway.Resolve;
 import dev.hawser.kernel.wire.ToGateway.RestoreConsumer;
 import dev.hawser.kernel.wire.ToGateway.ResumeFeed;
 import dev.hawser.kernel.wire.ToGateway.SetAside;
+import dev.hawser.kernel.wire.ToGateway.SetFiller;
 import dev.hawser.kernel.wire.ToGateway.Stay;
 import dev.hawser.kernel.wire.ToGateway.Submit;
 import dev.hawser.kernel.wire.ToGateway.TimeLeft;
@@ -158,6 +159,7 @@ final class LargestRequests {
                 new Row(10, ToProcess.ShareNames.class, ask -> new ListShares(ask.number, "")),
                 new Row(10, ToProcess.ClosedShares.class, ask -> new ListClosed(ask.number)),
                 new Row(3, ToProcess.Done.class, ask -> new EndFilling(ask.number, ask.shares)),
+                new Row(3, ToProcess.Done.class, ask -> new SetFiller(ask.number, ask.shares, -1)),
                 new Row(100, ToProcess.Located.class, ask -> new Locate(ask.number, NAMES.get(ask.number))),
                 new Row(100, ToProcess.Ticket.class, ask -> new Delete(ask.number, ask.share)),
                 new Row(30, ToProcess.Fetched.class, ask -> fetch(ask, new Selection(KeyRange.ORDINARY, 1, false))),

@@ -12,4 +12,14 @@ import dev.hawser.kernel.history.ListedShare;
 public record ClosedShare(ListedShare share, @Fixed long filler) {
     /** The first version of the clients' wire, and of the cluster, that has closed shares. */
     public static final int FIRST_VERSION = 11;
+
+    /** Returns the number that an import's shares have while they are pinned, and cannot lapse. Its own is negative. */
+    public static long pinned(long filler) {
+        return (filler & Long.MAX_VALUE) | (1L << (Long.SIZE - 2));
+    }
+
+    /** Tells whether two numbers are of one import or restore, pinned or not. */
+    public static boolean isSameFiller(long one, long other) {
+        return one == other || (Math.min(one, other) < 0 && pinned(Math.min(one, other)) == Math.max(one, other));
+    }
 }

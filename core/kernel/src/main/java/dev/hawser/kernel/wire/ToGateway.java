@@ -171,6 +171,13 @@ public sealed interface ToGateway extends Message {
     @Kind(182)
     record EndFilling(int request, List<Integer> shares) implements ToGateway {}
 
+    /** Pins an import's closed shares, or lets them lapse again, by giving them its other number, from version 12. The answer is {@code Done}. */
+    @Kind(184)
+    record SetFiller(
+            int request, List<Integer> shares, @Fixed long filler) implements ToGateway {
+        public static final int FIRST_VERSION = 12;
+    }
+
     /**
      * Tells a share's leader that the holder of a lease is alive, or that it gives the lease up. It gets no answer. Send it several times
      * within the lease's time to live, and repeat it with {@code ends} until the note has gone.

@@ -113,6 +113,7 @@ class WireVectorsTest {
         messages.put("openToFill", new ToGateway.Open(1, List.of("yard/A"), true, -2));
         messages.put("listClosed", new ToGateway.ListClosed(2));
         messages.put("endFilling", new ToGateway.EndFilling(2, List.of(7, 300)));
+        messages.put("setFiller", new ToGateway.SetFiller(2, List.of(7, 300), -2));
         messages.put("askForms", new ToGateway.AskForms(List.of(new ToGateway.AskForms.Sought(7, DAYS))));
         messages.put("close", new ToGateway.Close(300));
         messages.put("setAside", new ToGateway.SetAside(List.of(1, 300)));

@@ -122,8 +122,8 @@ public interface Catalog extends Roster {
     /** Finds shares in the same way, and creates those that are missing once the caller has confirmed that. See {@link ShareEntry#filler}. */
     void create(List<String> names, long filler, Confirmation confirmation, Loop loop, Answer<List<ShareEntry>> answer);
 
-    /** Opens closed shares, all at once. The caller has checked the right to. */
-    void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer);
+    /** Gives closed shares their import's other number, or with 0 opens them, all at once. The caller has checked the right to. */
+    void setFiller(List<Integer> shares, long filler, Loop loop, Answer<Boolean> answer);
 
     /** Tells the directory that the import with this filler is alive. It may be lost, so it must be repeated. */
     void keepFilling(long filler);

@@ -235,10 +235,19 @@ public sealed interface Command extends Message {
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Shares all = state.directory().shares();
-            Refusal.unless(
-                    shares.stream().noneMatch(all.discarded()::contains),
-                    "one of the shares has been discarded meanwhile, so none was opened");
-            return state.with(state.directory().with(all.reopening(shares)));
+            all.requireNoneDiscarded(shares);
+            return state.with(state.directory().with(all.withFiller(shares, 0)));
+        }
+    }
+
+    /** Pins those of the shares that are closed for an import, or lets them lapse again, by giving them its other number. */
+    @Kind(184)
+    record SetFiller(List<Integer> shares, @Fixed long filler) implements Command {
+        @Override
+        public DirectoryState applyTo(DirectoryState state) {
+            Shares all = state.directory().shares();
+            all.requireNoneDiscarded(shares);
+            return state.with(state.directory().with(all.withFiller(shares, filler)));
         }
     }
 

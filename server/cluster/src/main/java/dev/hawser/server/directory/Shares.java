@@ -7,6 +7,7 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.keys.Tree;
 import dev.hawser.kernel.keys.TreeEditor;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.directory.ShareRows.Row;
 import dev.hawser.server.shares.IdRanges;
 import java.nio.charset.StandardCharsets;
@@ -275,17 +276,24 @@ public final class Shares {
                                 .toList());
     }
 
-    /** Opens those of the shares that are closed. */
-    Shares reopening(List<Integer> ids) {
-        List<ShareEntry> opened = ids.stream()
+    void requireNoneDiscarded(List<Integer> ids) {
+        Refusal.unless(
+                ids.stream().noneMatch(discarded::contains),
+                "one of the shares has been discarded meanwhile, so none was opened");
+    }
+
+    /** Gives the number to those of the shares that are closed for the same filler. With 0 it opens all. */
+    Shares withFiller(List<Integer> ids, long filler) {
+        List<ShareEntry> changed = ids.stream()
                 .sorted()
                 .distinct()
                 .map(this::get)
                 .filter(Objects::nonNull)
-                .filter(ShareEntry::isClosed)
-                .map(share -> share.withFiller(0))
+                .filter(share -> share.filler() != filler)
+                .filter(share -> filler == 0 || ClosedShare.isSameFiller(share.filler(), filler))
+                .map(share -> share.withFiller(filler))
                 .toList();
-        return opened.isEmpty() ? this : with(opened);
+        return changed.isEmpty() ? this : with(changed);
     }
 
     /** Begins to delete shares that are closed, and are in the order of their ids. */

@@ -257,7 +257,7 @@ final class ScriptedCatalog implements Catalog {
     public void keepFilling(long filler) {}
 
     @Override
-    public void endFilling(List<Integer> shares, Loop loop, Answer<Boolean> answer) {
+    public void setFiller(List<Integer> shares, long filler, Loop loop, Answer<Boolean> answer) {
         answer.fail(new Problem(Problem.Code.INVALID, "this catalog has no closed shares"));
     }
 

@@ -7,8 +7,10 @@ import dev.hawser.Share;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.history.HistoryPage;
 import dev.hawser.kernel.history.HistoryPosition;
+import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.admin.Order;
+import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.group.AbandonedImports;
 import dev.hawser.simulation.cluster.Shape;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A share that an import fills, while the servers fail or are of two releases. */
@@ -99,6 +102,30 @@ class ClosedSharesTest {
         story.passMillis(AbandonedImports.PATIENCE_MICROS / 1_000 + 10_000);
 
         assertThat(entryIn(story).deleting()).isFalse();
+    }
+
+    @Test
+    void pinnedSharesDoNotLapseAndNoImportCanMakeThoseOfARestoreLapse() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient importer = fill(story, NAME, -FILLER);
+        fill(story, "unpinned", -FILLER - 1).process().kill();
+        fill(story, "restored", FILLER).process().kill();
+        List<Integer> ids = Stream.of(NAME, "unpinned", "restored")
+                .map(name -> Objects.requireNonNull(story.gateway().catalog().share(name))
+                        .id())
+                .toList();
+        for (long filler : List.of(
+                ClosedShare.pinned(-FILLER - 1), -FILLER - 1, FILLER | Long.MIN_VALUE, ClosedShare.pinned(-FILLER))) {
+            story.gateway().catalog().setFiller(ids, filler, importer.loop(), Answer.of(done -> {}, problem -> {}));
+            story.passMillis(1_000);
+        }
+        importer.process().kill();
+
+        story.passMillis(AbandonedImports.PATIENCE_MICROS / 1_000 + 10_000);
+
+        assertThat(entryIn(story).deleting()).isFalse();
+        assertThat(story.gateway().catalog().share("unpinned")).isNull();
+        assertThat(story.gateway().catalog().share("restored")).isNotNull();
     }
 
     @Test

@@ -113,6 +113,7 @@ class TokensTest {
                 new Row(new ToGateway.Locate(1, SHARE), FORBIDDEN),
                 new Row(new ToGateway.Keep(1, List.of(SHARE)), FORBIDDEN),
                 new Row(new ToGateway.EndFilling(1, List.of(share)), FORBIDDEN),
+                new Row(new ToGateway.SetFiller(1, List.of(share), -1), FORBIDDEN),
                 new Row(
                         new ToGateway.ListClosed(1),
                         isEmpty(ToProcess.ClosedShares.class, ToProcess.ClosedShares::shares)),

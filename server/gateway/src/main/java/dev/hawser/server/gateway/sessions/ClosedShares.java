@@ -8,6 +8,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
@@ -71,7 +72,7 @@ final class ClosedShares {
     /** Returns why these shares cannot be used by a process that fills under this number, which is 0 for an application. */
     static @Nullable Problem toUse(List<ShareEntry> shares, long filler) {
         for (ShareEntry share : shares) {
-            if (share.isClosed() && share.filler() != filler) {
+            if (share.isClosed() && !ClosedShare.isSameFiller(share.filler(), filler)) {
                 return new Problem(
                         filler == 0 ? Problem.Code.UNAVAILABLE : Problem.Code.INVALID,
                         "the share '%s' is closed until its import has finished, or after a restore until 'hawser reopen'"
@@ -145,12 +146,15 @@ final class ClosedShares {
                         .toList())));
     }
 
-    /** Reopens all the shares at once. That takes the right that their creation took. */
-    void reopen(List<Integer> ids, Identity identity, Answer<Boolean> answer) {
+    /** Gives the shares their import's other number, or with 0 reopens them, all at once. That takes the right that their creation took. */
+    void setFiller(List<Integer> ids, long filler, Identity identity, Answer<Boolean> answer) {
         catalog.findByIds(ids, loop, answer.after(shares -> {
             Problem forbidden = Rights.lackingOnFound(identity, Right.WRITE, shares);
             if (forbidden != null) {
                 answer.fail(forbidden);
+            } else if (filler != 0 && catalog.clusterVersion() < ToGateway.SetFiller.FIRST_VERSION) {
+                answer.fail(
+                        new Problem(Problem.Code.UNAVAILABLE, "this gateway has not heard that the upgrade has ended"));
             } else if (shares.stream().noneMatch(ShareEntry::isClosed)) {
                 catalog.read(false, loop, answer.after(directory -> {
                     if (ids.stream().anyMatch(directory.shares().discarded()::contains)) {
@@ -161,7 +165,7 @@ final class ClosedShares {
                 }));
             } else {
                 // The directory refuses if one of them has been discarded.
-                catalog.endFilling(ids, loop, answer);
+                catalog.setFiller(ids, filler, loop, answer);
             }
         }));
     }

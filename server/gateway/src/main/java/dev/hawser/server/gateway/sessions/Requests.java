@@ -107,7 +107,9 @@ final class Requests {
         } else if (message instanceof ToGateway.ListClosed list) {
             listClosed(list, bytes + LARGE_REPLY_BYTES);
         } else if (message instanceof ToGateway.EndFilling end) {
-            endFilling(end, bytes);
+            setFiller(end.request(), end.shares(), 0, bytes);
+        } else if (message instanceof ToGateway.SetFiller set) {
+            setFiller(set.request(), set.shares(), set.filler(), bytes);
         } else if (message instanceof ToGateway.Locate locate) {
             locate(locate, bytes);
         } else if (message instanceof ToGateway.Fetch fetch) {
@@ -372,15 +374,16 @@ final class Requests {
         }
     }
 
-    private void endFilling(ToGateway.EndFilling end, int bytes) {
-        Problem tooMany = end.shares().size() > Shares.MAX_SHARES
+    private void setFiller(int request, List<Integer> shares, long filler, int bytes) {
+        Problem tooMany = shares.size() > Shares.MAX_SHARES
                 ? new Problem(Code.INVALID, "a cluster has at most " + Shares.MAX_SHARES + " shares")
                 : null;
-        if (admit(end.request(), bytes, tooMany)) {
-            closedShares.reopen(
-                    end.shares(),
+        if (admit(request, bytes, tooMany)) {
+            closedShares.setFiller(
+                    shares,
+                    filler,
                     caller.identity(),
-                    answer(end.request(), bytes, done -> caller.send(new ToProcess.Done(end.request()))));
+                    answer(request, bytes, done -> caller.send(new ToProcess.Done(request))));
         }
     }
 
