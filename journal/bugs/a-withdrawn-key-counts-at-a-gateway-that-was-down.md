@@ -1,15 +1,17 @@
 # A withdrawn signing key counts again at a gateway that was down
 
-Reports: issue 78. Harm: security. State: open.
+Reports: issue 78. Harm: security. State: fixed.
 
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A key left the `jwks-url` while one gateway was down. That restarted while the provider answered 503, and took a commit with a token of the key. The other gateways refused it.
 
-**Cause.** A gateway goes on with its saved keys for an hour after their fetch, and gateways tell each other nothing of keys.
+**Cause.** A gateway goes on with its saved keys for an hour after their fetch, and gateways told each other nothing of keys.
 
-**What is left.** Gateways must pass on the latest key set, which changes the protocol. Using no saved keys would bring back [an outage at each restart](fetched-keys-do-not-outlast-a-restart.md).
+**Fix.** A gateway that cannot fetch the keys asks the others, and takes and saves the newest set from the same address. Keys travel with their age, to which the round trip is added, so a wrong clock cannot bring back an older set. Saved keys count only once all other gateways have answered, or have had three seconds. One that is silent is asked until it answers. This also reaches a running gateway that alone is cut off from the provider, and one with an empty folder.
 
-**For users.** A gateway that was down when a key left the `jwks-url`, and starts while the provider fails, takes that key's tokens for up to an hour after its last fetch. Delete `fetched-token-keys` from its data folder before you start it.
+A withdrawal that only stopped gateways have seen is like one that none has seen: the last keys count until one of those or the provider is back, for at most the hour.
 
-**Test.** `WithdrawnKeyTest` is expected to fail.
+**Cost.** Two new messages, from version 12, which are sent only while fetches fail. A gateway that starts while both the provider and another gateway are down serves three seconds later.
+
+**Test.** `WithdrawnKeyTest`, and `JwtAuthenticatorTest.aNewKeyAtTheAddressIsPickedUpAndOutlastsAnOutage`.

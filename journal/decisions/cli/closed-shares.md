@@ -45,7 +45,7 @@ What went: lists and queues in pieces, and the setting aside of swaps under a un
 
 A lookup that skipped a closed share could answer "none" just after the share had opened and a container had moved in. A feed that skipped it would have a gap. So both wait, as they do for a commit in doubt. Operators' sessions, and so backups, do not wait.
 
-Once the share is open, its commits are history like any others, and a mirror replays them one by one. In `snapshotAt` the share is unavailable while its note says that it was closed. I first showed it as empty, which beside the same import's changes to other shares is a part of the import too.
+Once the share is open, its commits are history like any others, and a mirror replays them. In `snapshotAt` the share is unavailable while its note says that it was closed. I first showed it as empty, which beside the same import's changes to other shares is a part of the import too.
 
 ## Abandoned imports
 
@@ -62,9 +62,32 @@ The command keeps the notes of one closed share open, so that each of its sessio
 
 The directory keeps the ids of discarded shares, and gateways leave their changes out of applications' pages. Opening fails if one of the shares has been discarded, or an import could report success for shares that are gone.
 
-A lapse can follow the commit to the shares in use. So that commit leaves a mark with a digest of the new shares: their names, and their generations if the file has references. The marks are removed *before* the new shares open, so one proves that they never have. A later run goes on if the closed shares have that digest, and fills them again if the closed and the missing ones together have it. Otherwise it demands `--again`.
+At first a lapse could follow the commit to the shares in use. So that commit leaves a mark with a digest of the new shares: their names, and their generations if the file has references. The marks are removed *before* the new shares open, so one proves that they never have. A later run goes on if the closed shares have that digest, and fills them again if the closed and the missing ones together have it. Otherwise it demands `--again`.
 
 The first version removed the marks after the opening, and went by which names were missing. It [revived archived shares](../../bugs/an-import-killed-after-its-shares-opened-revives-an-archived-share.md) and [overlooked dead references](../../bugs/a-resumed-import-reports-success-with-dead-references-to-its-own-share.md). Asking the directory which ids were discarded would also settle the moment between the removal and the opening, but it takes a new message, and ids do not survive a restore. An import that is killed in that moment and then lapses is refused as imported before, and the refusal names the missing share.
+
+## Pinning
+
+The marks only let a second run mend what a lapse had torn. Now no lapse follows that commit, as the command first pins the new shares. The marks remain for shares that an operator discards.
+
+| Option | Verdict |
+|---|---|
+| Create the shares pinned, if the import has shares in use | It needs no message, but a kill during a long fill would stop feeds until an operator acts |
+| Open the new shares before the commit | A container that the file moves into one of them would be in two slots |
+| The directory reads the notes, and opens or discards | It is the whole cure, and [is still to be tried](../../bugs/an-import-killed-at-its-commit-leaves-its-shares-closed.md) |
+| **One message just before the commit** | Chosen |
+
+A pinned share has a positive number that is derived from its import's, so the directory's entry keeps its form. The number of restores cannot be derived so, and no writer can make a restored share lapse. A plain refusal of the commit, as by a unique index, takes the pin away again.
+
+## One commit
+
+A consumer's copy passed through the steps of every new share.
+
+| Option | Verdict |
+|---|---|
+| The feed joins the steps | A reader that resumes among them cannot tell them from other commits, unless the gateway stamps them. And a large import would not fit into its memory |
+| Refuse a large import that a consumer follows | The command cannot see others' consumers, nor later ones |
+| **One commit whenever it fits** | Chosen. No reader changes, and a unique value can move from a share in use into a new one |
 
 ## Running again
 

@@ -20,12 +20,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class WithdrawnKeyTest {
     @Test
-    @ExpectedToFail("journal/bugs/a-withdrawn-key-counts-at-a-gateway-that-was-down.md")
     void aGatewayThatWasDownRefusesItThoughTheProviderFails(@TempDir Path folder) throws Exception {
         TrialSecurity old = TrialSecurity.create(folder.resolve("old"), List.of());
         TrialSecurity next = TrialSecurity.create(folder.resolve("next"), List.of(), old.audience());
@@ -43,44 +41,57 @@ class WithdrawnKeyTest {
         settings.put(
                 "security.jwks-url", "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
         settings.put("security.token-issuer", "port");
-        ClusterPlan plan = ClusterPlan.servers(3);
+        ClusterPlan plan = ClusterPlan.servers(3).gateways(1);
         for (var setting : settings.entrySet()) {
             plan = plan.setting(setting.getKey(), setting.getValue());
         }
 
         try (TestCluster cluster = TestCluster.start(plan)) {
             // The keys are saved at a fetch after the server has joined.
-            while (!hasSavedKeys(cluster)) {
+            while (!Files.exists(savedKeys(cluster, 3))) {
                 Thread.sleep(100);
             }
             cluster.stopServer(3);
             published.set(Files.readAllBytes(next.tokenKeys()));
-            while (admits(cluster.address(1), old) || admits(cluster.address(2), old)) {
+            while (admits(cluster.address(1), old.authority(), old)
+                    || admits(cluster.address(2), old.authority(), old)) {
                 Thread.sleep(100);
             }
             published.set(new byte[0]);
             cluster.startServer(3);
 
-            assertThat(admits(cluster.address(3), old)).isFalse();
+            assertThat(admits(cluster.address(3), old.authority(), old)).isFalse();
+            assertThat(admits(cluster.address(3), old.authority(), next)).isTrue();
+
+            // It has saved what it was told, and a gateway that is down keeps nobody from serving.
+            while (!Files.readString(savedKeys(cluster, 3))
+                    .endsWith(Files.readAllLines(savedKeys(cluster, 1)).get(2) + "\n")) {
+                Thread.sleep(100);
+            }
+            cluster.stopServer(4);
+            cluster.restartServer(3);
+            assertThat(admits(cluster.address(3), old.authority(), next)).isTrue();
+            assertThat(admits(cluster.address(3), old.authority(), old)).isFalse();
         } finally {
             provider.stop(0);
         }
     }
 
-    private static boolean hasSavedKeys(TestCluster cluster) {
-        return Files.exists(cluster.folder().config(3).data().resolve("fetched-token-keys"));
+    private static Path savedKeys(TestCluster cluster, int server) {
+        return cluster.folder().config(server).data().resolve("fetched-token-keys");
     }
 
-    private static boolean admits(String gateway, TrialSecurity signer) {
+    private static boolean admits(String gateway, Path authority, TrialSecurity signer) {
         try {
             Hawser.builder(gateway)
-                    .trust(signer.authority())
+                    .trust(authority)
                     .token(() -> signer.tokenFrom("port", "ann", Duration.ofHours(1), "write:*"))
                     .connectTimeout(Duration.ofSeconds(60))
                     .connect()
                     .close();
             return true;
         } catch (HawserException refused) {
+            assertThat(refused).hasMessageContaining("not accepted");
             return false;
         }
     }

@@ -107,7 +107,7 @@ final class CsvOptions {
     /** Tells whether it has an option that only a table can have. */
     boolean isAboutCells() {
         return trims
-                || Stream.of(decimalMark, separator, quotes, escapes, nullMark, empty, columns, headerLine)
+                || Stream.of(decimalMark, separator, quotes, nullMark, empty, columns, headerLine)
                         .anyMatch(Objects::nonNull);
     }
 

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Makes an entry of a map from each plain JSON record. The records follow one another, as on lines, or are the elements of an array. */
 final class JsonRecords implements EntrySource {
@@ -36,17 +37,23 @@ final class JsonRecords implements EntrySource {
     private static final Set<String> OF_AN_EXPORT = Set.of("share", "collection", "kind", "key", "value");
 
     private final TextFile file;
+    private final Dialect.@Nullable Escapes escapes;
     private final Destination destination;
     private final Map<String, CsvColumn> typed = new LinkedHashMap<>();
 
     JsonRecords(TextFile file, CsvOptions options) throws IOException {
         this.file = file;
+        escapes = options.escapes;
         if (options.isAboutCells()) {
-            throw new IllegalArgumentException(file.name()
-                    + " is JSON, so of the options for tables it takes only --share, --collection, --key and --type.");
+            throw new IllegalArgumentException(
+                    file.name()
+                            + " is JSON, so of the options for tables it takes only --share, --collection, --key, --type and --escapes.");
         }
         Set<String> names = new LinkedHashSet<>();
         read((line, record) -> record.fieldNames().forEachRemaining(names::add));
+        if (escapes == null) {
+            CopiedJson.requireOneReading(file);
+        }
         if (names.isEmpty()) {
             throw new IllegalArgumentException(file.name() + " has nothing to import.");
         } else if (names.equals(OF_AN_EXPORT) && options.key().isEmpty()) {
@@ -77,7 +84,8 @@ final class JsonRecords implements EntrySource {
     }
 
     private void read(BiConsumer<Long, JsonNode> visitor) throws IOException {
-        try (JsonParser parser = JSON.createParser(file.open())) {
+        try (JsonParser parser =
+                JSON.createParser(escapes == Dialect.Escapes.BACKSLASH ? new CopiedJson(file.open()) : file.open())) {
             boolean isArray = parser.nextToken() == JsonToken.START_ARRAY;
             for (JsonToken next = isArray ? parser.nextToken() : parser.currentToken();
                     next != null;
@@ -153,6 +161,9 @@ final class JsonRecords implements EntrySource {
     @Override
     public void addTo(Plan plan) {
         destination.addTo(plan);
+        if (escapes != null) {
+            plan.option("--escapes", escapes);
+        }
         typed.values().forEach(column -> column.addTo(plan));
     }
 

@@ -11,6 +11,8 @@ import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -228,6 +231,31 @@ class CsvTest {
             """)
     void aTypeChangesNoDigit(String type, String cell, String stored) throws IOException {
         assertEntries(read("t.csv", "key;v~a;" + cell, "--type v=" + type), "a={\"v\":" + stored + "}");
+    }
+
+    /** The first three are as PostgreSQL prints them, and the others have the fewest digits that name their float. */
+    @Test
+    void aColumnOfFloatsOfAnySizeIsNoText() throws IOException {
+        List<String> cells = new ArrayList<>(List.of("9.999999999999999e+22", "5e-324", "9.250591593965515e+16"));
+        var random = new Random(1);
+        while (cells.size() < 2_000) {
+            double drawn = random.nextDouble() * Math.pow(10, random.nextInt(-40, 40));
+            IntStream.range(1, 17)
+                    .mapToObj(
+                            digits -> new BigDecimal(drawn).round(new MathContext(digits + 1, RoundingMode.HALF_EVEN)))
+                    .filter(printed -> printed.doubleValue() == drawn && printed.scale() != 0)
+                    .findFirst()
+                    .ifPresent(printed -> cells.add(printed.toString()));
+        }
+        var table = new StringBuilder("key,x");
+        IntStream.range(0, cells.size()).forEach(row -> table.append("~k" + row + "," + cells.get(row)));
+
+        assertThat(read("t.csv", table.toString(), null))
+                .map(entry -> entry.at("/value/x"))
+                .noneMatch(value -> value.isTextual() || value.has("$decimal"))
+                .map(value ->
+                        Double.valueOf(value.isObject() ? value.path("$float").asText() : value.asText()))
+                .isEqualTo(cells.stream().map(Double::valueOf).toList());
     }
 
     @Test

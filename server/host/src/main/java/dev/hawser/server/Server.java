@@ -126,6 +126,7 @@ public final class Server {
     private final Survey survey;
     private final Witnesses witnesses;
     private final HeldRevocations revocations;
+    private final KeyExchange keyExchange;
     private final Deletions deletions;
     private final AbandonedImports abandonedImports;
     private final StallMeter stalls;
@@ -202,6 +203,7 @@ public final class Server {
         deletions = new Deletions(loop, courier, paths, copy, control.client());
         abandonedImports = new AbandonedImports(loop, copy, control.client());
         revocations = new HeldRevocations(control, courier, world.disk(), diskChores);
+        keyExchange = new KeyExchange(control, courier, authenticator.sharedKeys());
         var admin = new Admin(control, chores, survey, revocations::hold);
         catalog = new ServerCatalog(control, courier, clock, admin, deletions, heartbeats, revocations);
         timekeeper = new Timekeeper(control, courier, clock, clockFile, savedTime, catalog, heartbeats.run());
@@ -458,6 +460,7 @@ public final class Server {
                 survey,
                 witnesses,
                 revocations,
+                keyExchange,
                 this::onDirectoryLost,
                 timekeeper,
                 storeChanges,
@@ -486,6 +489,7 @@ public final class Server {
         membership.keepRegistered();
         deletions.tick();
         revocations.tick();
+        keyExchange.tick(gateway != null && gateway.isReady());
         if (membership.isRemoved()) {
             shutdown.drainGateway();
         }

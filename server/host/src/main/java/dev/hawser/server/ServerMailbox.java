@@ -32,6 +32,7 @@ record ServerMailbox(
         Survey survey,
         Witnesses witnesses,
         HeldRevocations revocations,
+        KeyExchange keyExchange,
         IntConsumer onDirectoryLost,
         Timekeeper timekeeper,
         StoreChanges storeChanges,
@@ -129,6 +130,10 @@ record ServerMailbox(
             deletions.onAgreed(agreed.request());
         } else if (message instanceof ToServer.Revoked revoked) {
             revocations.onRevoked(revoked);
+        } else if (message instanceof ToServer.AskKeys ask) {
+            keyExchange.onAsk(from, ask);
+        } else if (message instanceof ToServer.Keys keys) {
+            keyExchange.onKeys(from, keys);
         } else if (message instanceof ToServer.AskReport ask) {
             survey.onAskReport(from, ask);
         } else if (message instanceof ToServer.Report report) {

@@ -85,8 +85,17 @@ public final class Heap {
         }
     }
 
-    /** What one replica must keep. */
-    public record Use(long objectBytes, long historyBytes) {}
+    /**
+     * What one replica must keep.
+     *
+     * @param ownBytes what its shares take beside their objects. That makes no log, and no room is set aside for copies of it
+     */
+    public record Use(long objectBytes, long historyBytes, long ownBytes) {
+        /** The other servers know only two kinds of bytes, so the own ones are told as history of the same cost. */
+        private Room.Held asHeldIn(int group) {
+            return new Room.Held(group, objectBytes, historyBytes + ownBytes * 2 / 3);
+        }
+    }
 
     /**
      * What an operator is told.
@@ -199,12 +208,11 @@ public final class Heap {
 
     public Room room() {
         List<Room.Held> replicas = new ArrayList<>();
-        new TreeMap<>(useByReplica)
-                .forEach((group, use) -> replicas.add(new Room.Held(group, use.objectBytes, use.historyBytes)));
+        new TreeMap<>(useByReplica).forEach((group, use) -> replicas.add(use.asHeldIn(group)));
         return new Room(report().dataBytes, directoryBytes, heapBytes, hasGateway, bytesPerReplica, replicas);
     }
 
-    /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own shares fit. */
+    /** Returns how much the gateway's copies of shares may take. However full the heap is, the replicas' own objects fit. */
     public long roomForCopies() {
         return Math.max(part(COPIES_PERCENT) - keptBytes(), sum(Use::objectBytes) + part(LAG_PERCENT));
     }
@@ -248,7 +256,7 @@ public final class Heap {
     /** Returns how much longer a log may grow for a follower. All of a server's groups may have one, so they share the room by their sizes. */
     public long roomForLongerLog(int group) {
         long freeBytes = Math.max(0, part(WORK_PERCENT) - roomForUnwrittenCommits() - report().dataBytes);
-        Use own = useByReplica.getOrDefault(group, new Use(0, 0));
+        Use own = useByReplica.getOrDefault(group, new Use(0, 0, 0));
         double ownBytes = roomForEachLog() + own.objectBytes + own.historyBytes;
         double allBytes = part(LOGS_PERCENT) + sum(Use::objectBytes) + sum(Use::historyBytes);
         return (long) (freeBytes * ownBytes / Math.max(1, allBytes));
@@ -289,6 +297,7 @@ public final class Heap {
     /** Returns the data apart from the gateway's copies. */
     private long keptBytes() {
         return directoryBytes
+                + sum(Use::ownBytes)
                 + withLog(sum(Use::objectBytes) + sum(Use::historyBytes))
                 + bytesPerReplica * useByReplica.size();
     }

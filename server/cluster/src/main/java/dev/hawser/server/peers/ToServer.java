@@ -255,6 +255,16 @@ public sealed interface ToServer extends Message {
     @Kind(190)
     record Revoked(List<HeldRevocation> held) implements ToServer {}
 
+    /** Asks a gateway for the keys for tokens, which the sender cannot fetch. */
+    @Kind(192)
+    record AskKeys(@Fixed long atMicros) implements ToServer {
+        public static final int FIRST_VERSION = 12;
+    }
+
+    /** Answers {@code AskKeys}. The source is empty if the sender has fetched none. */
+    @Kind(193)
+    record Keys(@Fixed long askedAtMicros, String source, String keys, long ageMicros) implements ToServer {}
+
     /** Asks a gateway which shares its processes have open together, as the sender may soon split a group. */
     @Kind(230)
     record AskOpened() implements ToServer {

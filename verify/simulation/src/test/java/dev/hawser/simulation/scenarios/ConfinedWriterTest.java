@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without any quota, a token for one share cannot stop the others from growing, and a cluster's only tenant can still use all of it. */
 class ConfinedWriterTest {
@@ -53,7 +52,6 @@ class ConfinedWriterTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/a-token-for-the-oldest-shares-fills-the-cluster.md")
     void aTokenForAllTheOldSharesLeavesRoomForALaterOne() {
         for (int number = 0; number < 256; number++) {
             story.await(office.hawser().createAsync(List.of("share/" + number)));

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.access;
 
 import dev.hawser.kernel.wire.Problem;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the token that a process presents into an identity. Any loop may call it, and it must not block. */
 public interface Authenticator {
@@ -23,6 +24,11 @@ public interface Authenticator {
     /** Tells whether it has any key to check tokens with. */
     default boolean canAcceptAnyToken() {
         return true;
+    }
+
+    /** Returns null unless it fetches its keys from an address. */
+    default @Nullable SharedKeys sharedKeys() {
+        return null;
     }
 
     /** Takes the result of a check. */

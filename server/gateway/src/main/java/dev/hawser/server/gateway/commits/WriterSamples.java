@@ -3,9 +3,7 @@ package dev.hawser.server.gateway.commits;
 import dev.hawser.kernel.commit.EncodedParts;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
-import dev.hawser.server.directory.Directory;
 import dev.hawser.server.gateway.access.Identity;
-import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.lane.UsedShare;
 import dev.hawser.server.peers.ToGroup;
@@ -17,11 +15,9 @@ import dev.hawser.server.peers.ToGroup;
 final class WriterSamples {
     private static final int BYTES_PER_SAMPLE = 32 << 10;
 
-    /** A token that may write so many of the oldest shares is taken to be that of the cluster's only tenant. */
-    private static final int SHARES_LOOKED_AT = 256;
-
     private final Routes routes;
     private final Catalog catalog;
+    private final Confinement confinement = new Confinement();
 
     WriterSamples(Routes routes, Catalog catalog) {
         this.routes = routes;
@@ -35,15 +31,10 @@ final class WriterSamples {
             catalog.read(
                     false,
                     routes.loop(),
-                    Answer.of(directory -> tell(isConfined(writer, directory), parts, shares), unavailable -> {}));
+                    Answer.of(
+                            directory -> tell(confinement.holdsFor(writer, directory.shares()), parts, shares),
+                            unavailable -> {}));
         }
-    }
-
-    private static boolean isConfined(Identity writer, Directory directory) {
-        return !writer.isAdmin()
-                && directory.shares().stream()
-                        .limit(SHARES_LOOKED_AT)
-                        .anyMatch(share -> !writer.may(Right.WRITE, share.name()));
     }
 
     private void tell(boolean isConfined, EncodedParts parts, UsedShare[] shares) {

@@ -87,12 +87,12 @@ final class FetchedKeys implements TokenKeys.Source {
     }
 
     @Override
-    public void keep(String keys) {
-        if (!maySave.getAsBoolean() || (keys.equals(savedKeys) && Instant.now().isBefore(savedAt.plus(SAVE_PERIOD)))) {
+    public void keep(String keys, Instant fetchedAt) {
+        if (!maySave.getAsBoolean() || (keys.equals(savedKeys) && fetchedAt.isBefore(savedAt.plus(SAVE_PERIOD)))) {
             return;
         }
         savedKeys = keys;
-        savedAt = Instant.now();
+        savedAt = fetchedAt;
         Path next = saved.resolveSibling(saved.getFileName() + ".next");
         try {
             Files.write(next, List.of(address.toString(), savedAt.toString(), keys));

@@ -20,6 +20,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.server.directory.Secret;
 import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.access.Identity;
+import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.host.config.Roles;
 import dev.hawser.server.host.config.SecurityConfig;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -192,6 +193,11 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
     @Override
     public boolean canAcceptAnyToken() {
         return keys.canAcceptAnyToken();
+    }
+
+    @Override
+    public @Nullable SharedKeys sharedKeys() {
+        return keys.isFetched() ? keys : null;
     }
 
     /** Returns what is wrong with the keys, or the empty string. */

@@ -4,6 +4,7 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.KeySourceException;
 import dev.hawser.kernel.bytes.SavedText;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.host.config.StartupException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -15,18 +16,20 @@ import java.security.Key;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The public keys that tokens are checked with. A thread of their own renews them, so they can be added and withdrawn without a restart. */
-final class TokenKeys implements AutoCloseable {
+final class TokenKeys implements SharedKeys, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TokenKeys.class);
 
     /** A withdrawn key's sessions must end within two seconds. */
@@ -41,12 +44,14 @@ final class TokenKeys implements AutoCloseable {
     private static final Problem WITHDRAWN =
             new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
 
+    private record Reading(KeySet keys, Instant at) {}
+
     /** Where the keys come from. Reading may block. */
     interface Source {
         String read() throws IOException;
 
-        /** Hears that the text which it has just given holds keys. */
-        default void keep(String text) {}
+        /** Hears which keys count now, and when they were read. */
+        default void keep(String text, Instant readAt) {}
     }
 
     private final ScheduledExecutorService refresher =
@@ -61,8 +66,14 @@ final class TokenKeys implements AutoCloseable {
     private final Source source;
 
     private volatile CompletableFuture<Void> nextRefresh = firstRefresh;
-    private volatile KeySet keys = KeySet.EMPTY;
-    private volatile Instant readAt = Instant.EPOCH;
+    private final AtomicReference<Reading> latest = new AtomicReference<>(new Reading(KeySet.EMPTY, Instant.EPOCH));
+
+    /** When it last read the source itself. The keys may be newer, from another gateway. */
+    private volatile Instant ownReadAt = Instant.EPOCH;
+
+    /** Keys that were saved before the start may have been withdrawn since, as other gateways would know. */
+    private volatile boolean hasHeardOthers;
+
     private volatile String failure = "";
 
     /** Takes an address or a file with a key set, or a file with one public key in PEM. */
@@ -73,11 +84,11 @@ final class TokenKeys implements AutoCloseable {
         try {
             if (isFile) {
                 source = () -> SavedText.decode(Files.readAllBytes(Path.of(location)));
-                take(source.read(), Instant.now());
+                take(source.read());
             } else {
                 var fetched = new FetchedKeys(location, dataFolder, maySave);
                 source = fetched;
-                fetched.recall(this::take);
+                fetched.recall((text, at) -> latest.set(new Reading(parse(text), at)));
             }
         } catch (IOException | IllegalArgumentException wrong) {
             throw StartupException.ofSurroundings(
@@ -90,7 +101,7 @@ final class TokenKeys implements AutoCloseable {
 
     /** Tells whether a token should wait for {@link #nextFetch}, as its key may be new, or the keys are only those from before the start. */
     boolean needsFetch(JWSHeader header) {
-        return !isFile && (!firstRefresh.isDone() || keys.candidates(header).isEmpty());
+        return !isFile && (!firstRefresh.isDone() || keys().candidates(header).isEmpty());
     }
 
     /** Completes once a fetch has been tried. It causes none, as anybody can present a token, and must not make the server flood an issuer. */
@@ -105,23 +116,23 @@ final class TokenKeys implements AutoCloseable {
         if (isFile) {
             read();
         }
-        if (isOlderThan(outage)) {
+        if (!areUsable()) {
             throw new KeySourceException("no keys have come from " + location);
         }
-        return keys.candidates(header);
+        return keys().candidates(header);
     }
 
     /** Returns why the key no longer counts, or null if it does. It never blocks. */
     @Nullable
     Problem withdrawalOf(Key key) {
-        if (!keys.all().contains(key)) {
+        if (!keys().all().contains(key)) {
             return WITHDRAWN;
         }
-        return isOlderThan(outage) ? NO_KEYS : null;
+        return areUsable() ? null : NO_KEYS;
     }
 
     boolean canAcceptAnyToken() {
-        return !isOlderThan(outage) && !keys.all().isEmpty();
+        return areUsable() && !keys().all().isEmpty();
     }
 
     /** Returns what an operator should know of the keys, or the empty string. */
@@ -130,14 +141,61 @@ final class TokenKeys implements AutoCloseable {
         if (!canAcceptAnyToken()) {
             return "it accepts no token, as it has no usable key from " + location + cause;
         }
-        return isOlderThan(PATIENCE) && firstRefresh.isDone()
+        return isOlder(ownReadAt, PATIENCE) && firstRefresh.isDone()
                 ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
-                        .formatted(readAt.plus(outage), location, cause)
+                        .formatted(latest.get().at.plus(outage), location, cause)
                 : "";
     }
 
-    private boolean isOlderThan(Duration age) {
-        return Instant.now().isAfter(readAt.plus(age));
+    private KeySet keys() {
+        return latest.get().keys;
+    }
+
+    private boolean areUsable() {
+        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(latest.get().at, outage);
+    }
+
+    private static boolean isOlder(Instant time, Duration age) {
+        return Instant.now().isAfter(time.plus(age));
+    }
+
+    boolean isFetched() {
+        return !isFile;
+    }
+
+    @Override
+    public boolean lacksNews() {
+        return !failure.isEmpty()
+                || isOlder(ownReadAt, REFRESH_PERIOD.multipliedBy(3).dividedBy(2));
+    }
+
+    @Override
+    public @Nullable Fetched latest() {
+        Reading own = latest.get();
+        return own.at.equals(Instant.EPOCH)
+                ? null
+                : new Fetched(
+                        location.toString(),
+                        own.keys.text(),
+                        Math.max(0, ChronoUnit.MICROS.between(own.at, Instant.now())));
+    }
+
+    @Override
+    public void offer(Fetched other) {
+        if (other.source().equals(location.toString())) {
+            try {
+                var offered =
+                        new Reading(parse(other.keys()), Instant.now().minus(other.ageMicros(), ChronoUnit.MICROS));
+                latest.updateAndGet(own -> offered.at.isAfter(own.at) ? offered : own);
+            } catch (IOException unusable) {
+                LOG.debug("Another gateway's keys cannot be used", unusable);
+            }
+        }
+    }
+
+    @Override
+    public void onOthersHeard() {
+        hasHeardOthers = true;
     }
 
     private void refresh() {
@@ -149,28 +207,34 @@ final class TokenKeys implements AutoCloseable {
 
     private synchronized void read() {
         try {
-            String text = source.read();
-            take(text, Instant.now());
-            source.keep(text);
+            take(source.read());
             failure = "";
         } catch (IOException failed) {
             if (failure.isEmpty()) {
                 LOG.warn(
                         "Cannot use {}, so its earlier keys count until {}: {}",
                         location,
-                        readAt.plus(outage),
+                        latest.get().at.plus(outage),
                         failed.toString());
             }
             failure = failed.toString();
         }
+        Reading present = latest.get();
+        if (!present.at.equals(Instant.EPOCH)) {
+            source.keep(present.keys.text(), present.at);
+        }
     }
 
-    private void take(String text, Instant at) throws IOException {
+    private void take(String text) throws IOException {
+        var read = new Reading(parse(text), Instant.now());
+        latest.set(read);
+        ownReadAt = read.at;
+    }
+
+    private KeySet parse(String text) throws IOException {
         try {
-            if (text.isEmpty() || !text.equals(keys.text())) {
-                keys = KeySet.parse(text);
-            }
-            readAt = at;
+            KeySet known = keys();
+            return !text.isEmpty() && text.equals(known.text()) ? known : KeySet.parse(text);
         } catch (ParseException | GeneralSecurityException | RuntimeException wrong) {
             throw new IOException(wrong.getMessage(), wrong);
         }

@@ -31,6 +31,7 @@ import dev.hawser.server.gateway.access.Credential;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
+import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.host.config.Roles;
 import dev.hawser.server.host.config.SecurityConfig;
 import java.io.IOException;
@@ -48,6 +49,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -329,16 +331,29 @@ class JwtAuthenticatorTest {
 
         // A restart keeps the last keys, but only for the address that gave them.
         authenticator = authenticator(address);
+        assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
+        Objects.requireNonNull(authenticator.sharedKeys()).onOthersHeard();
         assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
         assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
         authenticator = authenticator(address.resolve("other"));
+        Objects.requireNonNull(authenticator.sharedKeys()).onOthersHeard();
         assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
 
         dataFolder = Files.createDirectory(dataFolder.resolve("empty"));
         authenticator = authenticator(address);
+        SharedKeys shared = Objects.requireNonNull(authenticator.sharedKeys());
+        shared.onOthersHeard();
         for (int attempt = 0; attempt < 4; attempt++) {
             assertThat(check(sign(claims(), next))).isEqualTo(Problem.Code.TRY_ELSEWHERE);
         }
+
+        // Another gateway's keys count if they are from the same address, and newer.
+        String older = new JWKSet(key).toString();
+        shared.offer(new SharedKeys.Fetched(address.toString(), new JWKSet(next).toString(), 600_000_000));
+        shared.offer(new SharedKeys.Fetched(address.toString(), older, 1_200_000_000));
+        shared.offer(new SharedKeys.Fetched(address.resolve("other").toString(), older, 0));
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
     }
 
     @ParameterizedTest

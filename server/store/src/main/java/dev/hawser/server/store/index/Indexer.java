@@ -212,7 +212,8 @@ public final class Indexer {
                         + indexes.values().stream()
                                 .mapToLong(ValueIndex::heldBytes)
                                 .sum(),
-                use.historyBytes());
+                use.historyBytes(),
+                use.ownBytes());
     }
 
     public void stop() {

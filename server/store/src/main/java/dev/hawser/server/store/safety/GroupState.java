@@ -452,8 +452,9 @@ public final class GroupState extends GroupView {
         long deleteBytes = objects.sum(ShareObjects::deleteBytes);
         // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
         return new Heap.Use(
-                heldBytes() - deleteBytes + (long) ShareObjects.OWN_BYTES * shareCount() + eras.heldBytes(),
-                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes());
+                heldBytes() - deleteBytes + eras.heldBytes(),
+                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes(),
+                (long) ShareObjects.OWN_BYTES * shareCount());
     }
 
     /** Returns about how much of the heap a share took a moment ago, without waiting for the latest commits. */

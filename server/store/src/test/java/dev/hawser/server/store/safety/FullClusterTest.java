@@ -17,7 +17,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What passes in a batch whose leader has found some server's heap full. */
 class FullClusterTest {
@@ -99,15 +98,24 @@ class FullClusterTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-upgrade-fills-a-cluster-of-tiny-shares.md")
     void noRoomIsSetAsideForALogOfASharesOwnStructures() {
         var heap = new Heap(1 << 30, false, 0);
         Heap.Use use = group.state().heapUse();
         heap.noteReplica(1, use);
         long ownBytes = (long) ShareObjects.OWN_BYTES * group.state().shareCount();
-        long loggedBytes = use.objectBytes() - ownBytes + use.historyBytes();
+        long loggedBytes = use.objectBytes() + use.historyBytes();
 
-        assertThat(heap.report().dataBytes()).isLessThanOrEqualTo(ownBytes + loggedBytes * 3 / 2);
+        assertThat(use.objectBytes()).isLessThan(ownBytes);
+        assertThat(heap.report().dataBytes()).isEqualTo(ownBytes + loggedBytes * 3 / 2);
+    }
+
+    @Test
+    void aSharesOwnStructuresCountOnceBesideAGatewayAndForTheOtherServers() {
+        var heap = new Heap(1 << 30, true, 0);
+        heap.noteReplica(1, new Heap.Use(0, 0, 3 << 20));
+
+        assertThat(heap.report().dataBytes()).isEqualTo(3 << 20);
+        assertThat(heap.room().costOf(heap.room().replicas().get(0))).isEqualTo(3 << 20);
     }
 
     private List<@Nullable Vote> whileFull(Attempt... attempts) {
