@@ -24,7 +24,7 @@ final class Acknowledgements {
     private static final int DELIVERIES_WORTH_REPEATING = 1_024;
 
     /** With so many calls in progress, each acknowledgement says nearly what the last did. Only about one call in eight then carries any. */
-    private static final int BUSY_CALLS = 256;
+    private static final int BUSY_CALLS = 4;
 
     private static final Acknowledgement NO_NEWS = new Acknowledgement.Delivered(List.of());
 

@@ -11,6 +11,8 @@ import java.util.function.Function;
  * MalformedException}, and a length or count is believed only if the input could hold it.
  */
 public final class ByteReader {
+    private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
     private byte[] array;
     private int end;
     private int position;
@@ -74,7 +76,7 @@ public final class ByteReader {
     }
 
     public int readFixed32() {
-        return readByte() << 24 | readByte() << 16 | readByte() << 8 | readByte();
+        return (int) ByteWriter.INTS.get(array, advance(Integer.BYTES));
     }
 
     public long readLong() {
@@ -175,6 +177,16 @@ public final class ByteReader {
         return advance(readInt());
     }
 
+    /** Passes over a varint, whatever its value. */
+    public void skipVarint() {
+        long lasts = remaining() < Long.BYTES ? 0 : ~(long) ByteWriter.LONGS.get(array, position) & HIGH_BITS;
+        if (lasts == 0) {
+            readUnsigned();
+        } else {
+            position += Long.numberOfLeadingZeros(lasts) / Byte.SIZE + 1;
+        }
+    }
+
     public void expectEnd() {
         require(!hasMore(), "bytes follow the end of the message");
     }
@@ -192,7 +204,7 @@ public final class ByteReader {
             return readUnsignedByBytes();
         }
         long word = Long.reverseBytes((long) ByteWriter.LONGS.get(array, position));
-        long lasts = ~word & 0x8080_8080_8080_8080L;
+        long lasts = ~word & HIGH_BITS;
         long ninth = lasts == 0 ? array[position + Long.BYTES] : 0;
         int length = Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
         if (ninth < 0 || length > end - position) {

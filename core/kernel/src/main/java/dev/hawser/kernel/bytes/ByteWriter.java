@@ -12,6 +12,8 @@ import java.util.function.BiConsumer;
 public final class ByteWriter {
     static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+    static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
     private static final int FIRST_BYTES = 128;
     static final int MAX_KEPT_BYTES = 128 << 10;
 
@@ -58,10 +60,10 @@ public final class ByteWriter {
 
     /** Writes four bytes, the most significant first. */
     public ByteWriter writeFixed32(int value) {
-        return writeByte(value >>> 24)
-                .writeByte(value >>> 16 & 0xff)
-                .writeByte(value >>> 8 & 0xff)
-                .writeByte(value & 0xff);
+        reserve(Integer.BYTES);
+        INTS.set(array, size, value);
+        size += Integer.BYTES;
+        return this;
     }
 
     /** Writes eight bytes, the most significant first. */
@@ -78,7 +80,22 @@ public final class ByteWriter {
         return (value & ~0x7FL) == 0 ? writeByte((int) value) : writeLongVarint(value);
     }
 
+    /** Times and births take up to eight bytes, so those are made in one word. What lies behind them in the array stays. */
     private ByteWriter writeLongVarint(long value) {
+        if (value >>> 56 != 0 || array.length - size < Long.BYTES) {
+            return writeVarintByBytes(value);
+        }
+        long word = (value & 0x0FFF_FFFFL) | (value & 0x00FF_FFFF_F000_0000L) << 4;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x0FFF_C000_0FFF_C000L) << 2;
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x3F80_3F80_3F80_3F80L) << 1;
+        int spareBits = Long.numberOfLeadingZeros(word) & -Byte.SIZE;
+        word = Long.reverseBytes(word | 0x0080_8080_8080_8080L >>> spareBits);
+        LONGS.set(array, size, word | ((long) LONGS.get(array, size) & ((1L << spareBits) - 1)));
+        size += Long.BYTES - spareBits / Byte.SIZE;
+        return this;
+    }
+
+    private ByteWriter writeVarintByBytes(long value) {
         reserve((Long.SIZE - Long.numberOfLeadingZeros(value | 1) + 6) / 7);
         byte[] bytes = array;
         int next = size;
@@ -201,9 +218,13 @@ public final class ByteWriter {
     /** Makes room for so many more bytes, which spares growing step by step. */
     public void reserve(int length) {
         if (array.length - size < length) {
-            // A huge field is mostly followed by a few small ones, which must not double the array again.
-            int roomy = Math.addExact(Math.addExact(size, length), length > MAX_KEPT_BYTES ? FIRST_BYTES : 0);
-            array = Arrays.copyOf(array, Math.max(roomy, array.length * 2));
+            grow(length);
         }
+    }
+
+    private void grow(int length) {
+        // A huge field is mostly followed by a few small ones, which must not double the array again.
+        int roomy = Math.addExact(Math.addExact(size, length), length > MAX_KEPT_BYTES ? FIRST_BYTES : 0);
+        array = Arrays.copyOf(array, Math.max(roomy, array.length * 2));
     }
 }

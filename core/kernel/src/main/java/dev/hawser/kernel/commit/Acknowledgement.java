@@ -58,7 +58,7 @@ public sealed interface Acknowledgement {
     static void skip(ByteReader in) {
         int ranges = in.readByte() - 1;
         for (int numbers = ranges < 0 ? 1 : 2 * ranges; numbers > 0; numbers--) {
-            in.readVarint();
+            in.skipVarint();
         }
     }
 

@@ -33,6 +33,11 @@ public final class IntMap<V> {
         return valueAt(placeOf(key));
     }
 
+    /** Unlike {@link #get}, this does not wait for the value's memory in order to check its type. */
+    public boolean containsKey(int key) {
+        return values[placeOf(key)] != null;
+    }
+
     /** Sets the key's value, and returns the one that it had. */
     public @Nullable V put(int key, V value) {
         int place = placeOf(key);

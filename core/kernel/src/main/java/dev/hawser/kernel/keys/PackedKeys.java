@@ -1,5 +1,6 @@
 package dev.hawser.kernel.keys;
 
+import dev.hawser.kernel.bytes.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -123,11 +124,11 @@ final class PackedKeys {
     /** Returns 0 if the key starts with the prefix, and otherwise how all the packed keys compare with it. */
     private static int comparePrefix(byte[] packed, byte[] key) {
         int keyEnd = Math.min(key.length, prefixBytes(packed));
-        return Arrays.compareUnsigned(packed, prefixStart(packed), offset(packed, 0), key, 0, keyEnd);
+        return Bytes.compare(packed, prefixStart(packed), offset(packed, 0), key, 0, keyEnd);
     }
 
     private static int compareSuffix(byte[] packed, int index, byte[] key) {
-        return Arrays.compareUnsigned(
+        return Bytes.compare(
                 packed, offset(packed, index), offset(packed, index + 1), key, prefixBytes(packed), key.length);
     }
 
@@ -140,11 +141,7 @@ final class PackedKeys {
 
     private static long headOf(byte[] key, int prefixBytes) {
         int length = key.length - prefixBytes;
-        long word = 0;
-        for (int i = 0; i < Math.min(length, HEAD_BYTES); i++) {
-            word |= (key[prefixBytes + i] & 0xFFL) << (Byte.SIZE * (HEAD_BYTES - i));
-        }
-        return head(word, length);
+        return head(length == 0 ? 0 : Bytes.wordAt(key, prefixBytes, length), length);
     }
 
     /**

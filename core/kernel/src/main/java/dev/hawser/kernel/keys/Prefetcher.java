@@ -1,6 +1,7 @@
 package dev.hawser.kernel.keys;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings into the processor's cache what some coming look-ups in trees will need. It changes nothing, and can only save time.
@@ -17,8 +18,11 @@ public final class Prefetcher {
     private final Object[] nodes = new Object[MAX_KEYS];
 
     private final Key[] keys = new Key[MAX_KEYS];
-    private final Node[] leaves = new Node[MAX_KEYS];
-    private final int[] indexes = new int[MAX_KEYS];
+    private final int[] descending = new int[MAX_KEYS];
+
+    /** The index in its leaf of the highest key that is not above the sought one, or -1. */
+    private final int[] floors = new int[MAX_KEYS];
+
     private int count;
 
     /** Java has no instruction to prefetch, and the compiler drops a load unless its result is kept. */
@@ -31,7 +35,7 @@ public final class Prefetcher {
 
     /** Notes a coming look-up, unless it is full. */
     public void add(OrderedMap<?> map, Key key) {
-        if (!isFull() && map.size() > 0) {
+        if (!isFull()) {
             nodes[count] = map.root();
             keys[count++] = key;
         }
@@ -39,51 +43,70 @@ public final class Prefetcher {
 
     /** Loads what the look-ups will need, forgets them, and returns how many of their keys are present. */
     public int run() {
-        int arrived = 0;
-        int found = 0;
-        for (int descending = count; descending > 0; ) {
-            loadNodes(descending);
-            int next = 0;
-            for (int i = 0; i < descending; i++) {
-                Node node = (Node) nodes[i];
-                Key key = keys[i];
-                if (node.leaf) {
-                    int index = PackedKeys.search(node.keys, 0, key.bytes());
-                    leaves[arrived] = node;
-                    indexes[arrived++] = index >= 0 ? index : Math.max(0, -index - 2);
-                    found += index >= 0 ? 1 : 0;
-                } else {
-                    nodes[next] = node.slots[node.childFor(key.bytes())];
-                    keys[next++] = key;
-                }
-            }
-            descending = next;
+        int found = descend();
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            // For an absent key it loads a neighbour, which spares a branch.
+            long[] times = ((Node) nodes[i]).times;
+            sum += times.length == 0 ? 0 : (int) times[Math.max(0, floors[i])];
         }
-        loadValues();
-        Arrays.fill(nodes, 0, count, null);
-        Arrays.fill(keys, 0, count, null);
-        Arrays.fill(leaves, 0, count, null);
-        count = 0;
+        loaded += sum;
+        clear();
         return found;
     }
 
-    private void loadNodes(int descending) {
-        int sum = 0;
-        for (int i = 0; i < descending; i++) {
-            Node node = (Node) nodes[i];
-            Object[] slots = node.slots;
-            sum += load(node.keys);
-            sum += slots[slots.length / 2] == null || slots[slots.length - 1] == null ? 1 : 0;
+    /**
+     * Makes the look-ups as {@link OrderedMap#floor} would, and forgets them.
+     *
+     * @param values gets their results in their order, but null for one that does not lie in its key's leaf
+     */
+    public void findFloors(@Nullable Object[] values) {
+        descend();
+        for (int i = 0; i < count; i++) {
+            values[i] = floors[i] < 0 ? null : ((Node) nodes[i]).slots[floors[i]];
         }
-        loaded += sum;
+        clear();
     }
 
-    /** For an absent key it loads a neighbour, which spares a branch. */
-    private void loadValues() {
-        int sum = 0;
+    /** Takes each look-up to its leaf, and returns how many of their keys are present. */
+    private int descend() {
+        int found = 0;
         for (int i = 0; i < count; i++) {
-            sum += (int) leaves[i].times[indexes[i]];
-            sum += leaves[i].slots[indexes[i]] instanceof byte[] bytes && bytes.length > 0 ? load(bytes) : 0;
+            descending[i] = i;
+        }
+        for (int left = count; left > 0; ) {
+            loadNodes(left);
+            int next = 0;
+            for (int each = 0; each < left; each++) {
+                int i = descending[each];
+                Node node = (Node) nodes[i];
+                if (node.leaf) {
+                    int index = PackedKeys.search(node.keys, 0, keys[i].bytes());
+                    floors[i] = index >= 0 ? index : -index - 2;
+                    found += index >= 0 ? 1 : 0;
+                } else {
+                    nodes[i] = node.slots[node.childFor(keys[i].bytes())];
+                    descending[next++] = i;
+                }
+            }
+            left = next;
+        }
+        return found;
+    }
+
+    private void clear() {
+        Arrays.fill(nodes, 0, count, null);
+        Arrays.fill(keys, 0, count, null);
+        count = 0;
+    }
+
+    private void loadNodes(int left) {
+        int sum = 0;
+        for (int each = 0; each < left; each++) {
+            Node node = (Node) nodes[descending[each]];
+            Object[] slots = node.slots;
+            sum += load(node.keys);
+            sum += slots.length == 0 || slots[slots.length / 2] == null || slots[slots.length - 1] == null ? 1 : 0;
         }
         loaded += sum;
     }

@@ -25,6 +25,33 @@ class VarintTest {
             assertThat(whole.remaining()).isZero();
             assertThatThrownBy(new ByteReader(array, 0, encoded.length - 1)::readSigned)
                     .isInstanceOf(MalformedException.class);
+
+            var skipping = new ByteReader(array);
+            skipping.skipVarint();
+            assertThat(skipping.position()).isEqualTo(encoded.length);
+            assertThatThrownBy(new ByteReader(array, 0, encoded.length - 1)::skipVarint)
+                    .isInstanceOf(MalformedException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 7, 8, 9, 20})
+    void everyLengthIsWrittenAlikeAndSparesWhatLiesBehindIt(int bytesBeyond) {
+        var random = new SplittableRandom(bytesBeyond);
+        for (int round = 0; round < 640; round++) {
+            long value = random.nextLong() >>> (round % Long.SIZE);
+            var expected = new ByteWriter();
+            long rest = value;
+            for (; rest >>> 7 != 0; rest >>>= 7) {
+                expected.writeByte((int) rest | 0x80);
+            }
+            byte[] array = new byte[expected.writeByte((int) rest).size() + bytesBeyond];
+            random.nextBytes(array);
+            int length = expected.size();
+            expected.writeRaw(array, length, bytesBeyond);
+
+            assertThat(ByteWriter.on(array).writeVarint(value).size()).isEqualTo(length);
+            assertThat(array).isEqualTo(expected.toArray());
         }
     }
 }

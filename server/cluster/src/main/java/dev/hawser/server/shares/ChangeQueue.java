@@ -16,12 +16,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeQueue {
     private static final int SIZE = SharePrefetcher.MAX_KEYS;
 
-    private final IntFunction<ShareObjects> shareById;
-    private final SharePrefetcher prefetcher;
+    private final Places places;
     private final ChangeCursor[] changes = new ChangeCursor[SIZE];
     private final int[] shares = new int[SIZE];
     private final long[] times = new long[SIZE];
-    private final int[] hashes = new int[SIZE];
     private final Workpiece workpiece = new Workpiece();
     private @Nullable Observer observer;
     private int count;
@@ -33,8 +31,7 @@ public final class ChangeQueue {
     }
 
     public ChangeQueue(IntFunction<ShareObjects> shareById) {
-        this.shareById = shareById;
-        prefetcher = new SharePrefetcher(shareById);
+        places = new Places(shareById);
         Arrays.setAll(changes, unused -> new ChangeCursor());
     }
 
@@ -48,8 +45,7 @@ public final class ChangeQueue {
             flush();
         }
         ChangeCursor change = changes[count].moveTo(array, position, limit);
-        hashes[count] = KeyHash.of(array, change.keyStart(), change.keyEnd());
-        prefetcher.add(share, hashes[count]);
+        places.add(share, KeyHash.of(array, change.keyStart(), change.keyEnd()));
         shares[count] = share;
         times[count++] = time;
         return change.end();
@@ -69,20 +65,21 @@ public final class ChangeQueue {
         if (count == 0) {
             return;
         }
-        prefetcher.run(changes);
+        places.find(changes);
         for (int i = 0; i < count; i++) {
             ChangeCursor change = changes[i];
-            ShareObjects share = shareById.apply(shares[i]);
+            ShareObjects share = places.share(i);
             synchronized (share) {
-                share.editor().seek(change.array(), change.keyStart(), change.keyEnd(), hashes[i]);
+                places.seek(i, change);
                 if (observer != null) {
                     observer.beforeChange(
                             shares[i], times[i], change, share.editor().lend(workpiece));
                 }
-                share.applyToSought(change, hashes[i], times[i], workpiece);
+                share.applyToSought(change, places.hash(i), times[i], workpiece);
             }
             change.release();
         }
+        places.clear();
         workpiece.setAbsent();
         count = 0;
     }

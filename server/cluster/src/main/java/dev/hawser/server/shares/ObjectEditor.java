@@ -3,13 +3,14 @@ package dev.hawser.server.shares;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.KeyRange;
-import dev.hawser.kernel.keys.Prefetcher;
 import dev.hawser.kernel.keys.TreeEditor;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.Workpiece;
 import dev.hawser.kernel.objects.Workspace;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,9 @@ public final class ObjectEditor implements Workspace {
     private final Numbers freeNumbers = new Numbers();
     private final Numbers lagging = new Numbers();
 
+    /** It is odd from the first move of a write until the end of that write. */
+    private final AtomicLong layout = new AtomicLong();
+
     private int size;
     private long releasedBytes;
 
@@ -65,12 +69,13 @@ public final class ObjectEditor implements Workspace {
     private long frozenStamp;
     private long caughtUpStamp;
 
-    // Where the last seek ended. An absent key gets a page and an index only when it is put.
+    // Where the last seek ended. Unless it has been placed, an absent key gets a page and an index only when it is put.
     private byte[] page = Page.NONE;
     private int index;
     private int hash;
     private int keyBytes;
     private boolean isPresent;
+    private boolean isPlaced;
     private Key absentKey = Key.EMPTY;
 
     /** The number of the page at whose end the last new key went, or 0. Keys that come in order fill their pages with little copying. */
@@ -105,6 +110,10 @@ public final class ObjectEditor implements Workspace {
     /** Returns its objects, to be read before the next change. */
     public ObjectTable table() {
         return new ObjectTable(tree, pages, apart, size);
+    }
+
+    int size() {
+        return size;
     }
 
     ObjectTable freeze() {
@@ -171,13 +180,14 @@ public final class ObjectEditor implements Workspace {
         hash = keyHash;
         keyBytes = to - from;
         isPresent = false;
+        isPlaced = false;
         for (int place = byHash.first(keyHash); place >= 0; place = byHash.next(place)) {
             if (seekIn(pages.get(byHash.numberAt(place)), array, from, to)) {
                 return true;
             }
         }
         absentKey = Key.wrap(to - from == array.length ? array : Arrays.copyOfRange(array, from, to));
-        return byHash.size() < size && seekIn(table().pageFor(absentKey), array, from, to);
+        return !isAllIndexed() && seekIn(table().pageFor(absentKey), array, from, to);
     }
 
     private boolean seekIn(byte[] candidate, byte[] array, int from, int to) {
@@ -189,7 +199,7 @@ public final class ObjectEditor implements Workspace {
 
     /** Reads from the memory that a write will need. */
     int load() {
-        return (int) caughtUpStamp + keyBytes + (page == Page.NONE ? 0 : 1);
+        return (int) caughtUpStamp + keyBytes + (page == Page.NONE ? 0 : 1) + (int) layout();
     }
 
     PageIndex index() {
@@ -200,8 +210,67 @@ public final class ObjectEditor implements Workspace {
         return pages;
     }
 
-    void prefetchTree(Key key, Prefetcher prefetcher) {
-        prefetcher.add(tree, key);
+    TreeEditor<Integer> tree() {
+        return tree;
+    }
+
+    /** Tells whether a key that the index lacks is absent. */
+    boolean isAllIndexed() {
+        return byHash.size() == size;
+    }
+
+    /** Returns a number that stays the same only while no key comes, goes or moves, and no page is replaced. */
+    long layout() {
+        return layout.getPlain();
+    }
+
+    private void beginMoving() {
+        layout.setOpaque(layout() | 1);
+        VarHandle.storeStoreFence();
+    }
+
+    /** Must follow each write, before the layout is asked for again. */
+    void endMoving() {
+        if ((layout() & 1) != 0) {
+            layout.setRelease(layout() + 1);
+        }
+    }
+
+    /**
+     * Tells whether a key is present, or returns null if only a seek can tell. It writes nothing, and may run while another thread changes
+     * other keys. Whatever it has read is believed only if nothing has moved meanwhile.
+     */
+    @Nullable
+    Boolean peek(byte[] array, int from, int to, int keyHash) {
+        long before = layout.getAcquire();
+        int number = PageIndex.guess(byHash.entries(), keyHash);
+        boolean isSure;
+        try {
+            isSure = number == 0
+                    ? isAllIndexed()
+                    : Page.find(PagesByNumber.guess(pages.blocks(), number), array, from, to, keyHash) >= 0;
+        } catch (IndexOutOfBoundsException amidAMove) {
+            return null;
+        }
+        VarHandle.acquireFence();
+        return isSure && (before & 1) == 0 && layout.getOpaque() == before ? number != 0 : null;
+    }
+
+    /** Goes to a key that has been found in this layout. */
+    void goToPresent(byte[] found, int slot, int length, int keyHash) {
+        page = found;
+        index = slot;
+        hash = keyHash;
+        keyBytes = length;
+        isPresent = true;
+    }
+
+    /** Goes to the place that an absent key would take in this layout. */
+    void goToAbsent(byte[] found, int slot, Key key, int keyHash) {
+        goToPresent(found, slot, key.length(), keyHash);
+        isPresent = false;
+        isPlaced = true;
+        absentKey = key;
     }
 
     /** Goes to the key by way of the tree, and so also finds the place that it would take. */
@@ -296,7 +365,9 @@ public final class ObjectEditor implements Workspace {
         } else if (isPresent) {
             makeRoom(Page.key(page, index), length);
         } else {
-            search(absentKey);
+            if (!isPlaced) {
+                search(absentKey);
+            }
             makeRoom(absentKey, length);
         }
         Page.setTime(page, index, latest);
@@ -326,6 +397,7 @@ public final class ObjectEditor implements Workspace {
      * @param moreBytes about how much more will be added in this way
      */
     void append(byte[] array, int keyStart, int keyEnd, long time, int from, int to, int moreBytes) {
+        beginMoving();
         int length = Page.recordBytes(keyEnd - keyStart, to - from);
         int needed = Page.bytesFor(length);
         // A gap that holds no whole record would only be counted.
@@ -361,6 +433,7 @@ public final class ObjectEditor implements Workspace {
     }
 
     private void makeRoom(Key key, int length) {
+        beginMoving();
         int count = Page.count(page);
         boolean isLast = !isPresent && index == count;
         boolean isInOrder = isLast && count > 0 && appendedTo == Page.number(page);
@@ -402,6 +475,7 @@ public final class ObjectEditor implements Workspace {
         if (!isPresent) {
             return;
         }
+        beginMoving();
         size--;
         byHash.remove(hash, Page.number(page));
         releaseIfApart();
@@ -521,6 +595,7 @@ public final class ObjectEditor implements Workspace {
     }
 
     private byte[] install(byte[] fresh, byte[] replaced) {
+        beginMoving();
         releasedBytes += Page.stamp(replaced) <= frozenStamp ? replaced.length : 0;
         int number = Page.number(replaced);
         if (number == 0) {

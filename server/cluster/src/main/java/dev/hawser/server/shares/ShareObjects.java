@@ -116,9 +116,15 @@ public final class ShareObjects implements ShareView {
         return objects.sizeOf(key);
     }
 
-    /** Tells whether the key that is in a part of an array is present. */
-    public synchronized boolean has(byte[] array, int from, int to, int hash) {
-        return objects.seek(array, from, to, hash);
+    /** Tells whether the key that is in a part of an array is present. As a rule it takes no lock, so it does not wait for a writer that has lost its core. */
+    public boolean has(byte[] array, int from, int to, int hash) {
+        Boolean isPresent = objects.peek(array, from, to, hash);
+        if (isPresent != null) {
+            return isPresent;
+        }
+        synchronized (this) {
+            return objects.seek(array, from, to, hash);
+        }
     }
 
     @Override
@@ -190,6 +196,7 @@ public final class ShareObjects implements ShareView {
     }
 
     private void endWrite(byte[] key, int from, int to, int hash, int bytesBefore, int bytesAfter, long time) {
+        objects.endMoving();
         count(to - from, bytesBefore, bytesAfter);
         if (bytesBefore < 0 && bytesAfter >= 0) {
             offsets = offsets.with(key, from, to);
@@ -227,7 +234,7 @@ public final class ShareObjects implements ShareView {
 
     /** Returns the number of its objects, and of its deletes if those count. */
     public long keyCount(boolean withDeletes) {
-        return (long) objects().size() + (withDeletes ? deletes.size() : 0);
+        return (long) objects.size() + (withDeletes ? deletes.size() : 0);
     }
 
     /** Returns what {@link ShareCopy#stretchFrom} would for a copy of now, with or without its deletes. It freezes no page. */
@@ -311,6 +318,7 @@ public final class ShareObjects implements ShareView {
             }
         }
         loadDeletes(deleted);
+        objects.endMoving();
     }
 
     private record LoadedDelete(Key key, long time) {}

@@ -1,8 +1,5 @@
 package dev.hawser.server.shares;
 
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.kernel.keys.Prefetcher;
-import dev.hawser.kernel.objects.ChangeCursor;
 import java.util.Arrays;
 import java.util.function.IntFunction;
 
@@ -20,11 +17,12 @@ public final class SharePrefetcher {
     static final int CACHE_LINE_BYTES = 64;
     private static final int AMONG_FIRST_SLOTS = 48;
 
+    /** A record's time, lengths and key mostly end within so many bytes. */
+    private static final int USUAL_HEAD_BYTES = 32;
+
     private final IntFunction<ShareObjects> shareById;
-    private final Prefetcher trees = new Prefetcher();
     private final int[] ids = new int[MAX_KEYS];
     private final int[] hashes = new int[MAX_KEYS];
-    private final Key[] keys = new Key[MAX_KEYS];
     private final ShareObjects[] shares = new ShareObjects[MAX_KEYS];
 
     /** Not an array of pages, since a store into one would wait for the page in order to check its type. */
@@ -32,7 +30,7 @@ public final class SharePrefetcher {
 
     private final Object[] indexes = new Object[MAX_KEYS];
     private final Object[] blocks = new Object[MAX_KEYS];
-    private final int[] comingOrGoing = new int[MAX_KEYS];
+    private final int[] slots = new int[MAX_KEYS];
     private final int[] numbers = new int[MAX_KEYS];
     private final int[] starts = new int[MAX_KEYS];
     private final int[] lengths = new int[MAX_KEYS];
@@ -58,48 +56,48 @@ public final class SharePrefetcher {
         }
     }
 
-    /** Loads what the look-ups will need, and forgets them. Another thread may be changing the shares. */
+    /** Loads what it takes to find the keys and their times, and forgets them. Another thread may be changing the shares. */
     public void run() {
-        loadIndexed();
-        clear();
-    }
-
-    /** Does the same for the look-ups of these changes, and also loads what it takes to add and to delete keys. */
-    void run(ChangeCursor[] changes) {
-        loadIndexed();
-        int others = 0;
-        for (int i = 0; i < count; i++) {
-            comingOrGoing[others] = i;
-            others += starts[i] == 0 || changes[i].isDelete() ? 1 : 0;
-        }
+        loadSlots();
         int sum = 0;
-        for (int other = 0; other < others; other++) {
-            sum += shares[comingOrGoing[other]].deletes().load(hashes[comingOrGoing[other]]);
+        for (int i = 0; i < count; i++) {
+            byte[] page = page(i);
+            sum += page[starts[i]] + page[starts[i] + Math.min(lengths[i] - 1, USUAL_HEAD_BYTES)];
         }
         loaded += sum;
-        int absent = 0;
-        for (int other = 0; other < others; other++) {
-            int i = comingOrGoing[other];
-            ShareObjects share = shares[i];
-            if (starts[i] == 0 || share.deletes().tree().size() > 0) {
-                Key key = changes[i].key();
-                trees.add(share.deletes().tree(), key);
-                if (starts[i] == 0) {
-                    share.editor().prefetchTree(key, trees);
-                    shares[absent] = share;
-                    keys[absent++] = key;
-                }
-            }
-        }
-        trees.run();
-        for (int i = 0; i < absent; i++) {
-            pages[i] = shares[i].editor().table().pageFor(keys[i]);
-        }
-        loadPlaces(absent);
         clear();
     }
 
-    private void loadIndexed() {
+    /** Loads the whole records, and keeps what it has found until it is {@linkplain #clear cleared}. */
+    void loadRecords() {
+        loadSlots();
+        int sum = 0;
+        for (int i = 0; i < count; i++) {
+            sum += load(page(i), starts[i], lengths[i]);
+        }
+        loaded += sum;
+    }
+
+    ShareObjects share(int lookUp) {
+        return shares[lookUp];
+    }
+
+    /** Tells whether the share's index has the key's hash. */
+    boolean isIndexed(int lookUp) {
+        return numbers[lookUp] != 0;
+    }
+
+    /** Returns the page that most likely has the key. */
+    byte[] page(int lookUp) {
+        return (byte[]) pages[lookUp];
+    }
+
+    /** Returns the key's most likely index in that page, or -1. */
+    int slot(int lookUp) {
+        return slots[lookUp];
+    }
+
+    private void loadSlots() {
         int sum = 0;
         for (int i = 0; i < count; i++) {
             shares[i] = shareById.apply(ids[i]);
@@ -133,50 +131,15 @@ public final class SharePrefetcher {
         for (int i = 0; i < count; i++) {
             byte[] page = (byte[]) pages[i];
             int index = Page.nextWithHash(page, 0, hashes[i]);
+            slots[i] = index;
             // A slot that is being moved can have any value.
             starts[i] = index < 0 ? 0 : Math.min(Page.start(page, index), page.length - 1);
             lengths[i] = index < 0 ? 1 : Math.max(1, Math.min(Page.room(page, index), page.length - starts[i]));
         }
-        for (int i = 0; i < count; i++) {
-            sum += load((byte[]) pages[i], starts[i], lengths[i]);
-        }
         loaded += sum;
     }
 
-    /** Searches the pages for the places of new keys, all of them a step at a time. */
-    private void loadPlaces(int pageCount) {
-        int sum = 0;
-        for (int i = 0; i < pageCount; i++) {
-            sum += loadFirstSlots((byte[]) pages[i]);
-        }
-        for (int i = 0; i < pageCount; i++) {
-            byte[] page = (byte[]) pages[i];
-            starts[i] = 0;
-            // As in Page.countBelow, the last key comes first.
-            lengths[i] = Math.max(0, Page.count(page) - 1);
-            if (Page.count(page) > 0) {
-                sum += page[Page.nextStart(page)] + page[Page.keyStart(page, lengths[i]) - 1];
-            }
-        }
-        for (boolean isSearching = true; isSearching; ) {
-            for (int i = 0; i < pageCount; i++) {
-                byte[] page = (byte[]) pages[i];
-                sum += lengths[i] == 0 ? 0 : page[Page.keyStart(page, starts[i] + lengths[i] / 2) - 1];
-            }
-            isSearching = false;
-            for (int i = 0; i < pageCount; i++) {
-                int half = lengths[i] / 2;
-                boolean isAbove = lengths[i] > 0
-                        && Page.compare((byte[]) pages[i], starts[i] + half, keys[i].bytes(), 0, keys[i].length()) < 0;
-                starts[i] += isAbove ? half + 1 : 0;
-                lengths[i] = isAbove ? lengths[i] - half - 1 : half;
-                isSearching |= lengths[i] > 0;
-            }
-        }
-        loaded += sum;
-    }
-
-    private static int loadFirstSlots(byte[] page) {
+    static int loadFirstSlots(byte[] page) {
         return page.length > AMONG_FIRST_SLOTS + 2 * CACHE_LINE_BYTES
                 ? page[AMONG_FIRST_SLOTS]
                         + page[AMONG_FIRST_SLOTS + CACHE_LINE_BYTES]
@@ -184,9 +147,8 @@ public final class SharePrefetcher {
                 : 0;
     }
 
-    private void clear() {
+    void clear() {
         Arrays.fill(shares, 0, count, null);
-        Arrays.fill(keys, 0, count, null);
         Arrays.fill(pages, 0, count, null);
         Arrays.fill(indexes, 0, count, null);
         Arrays.fill(blocks, 0, count, null);

@@ -9,6 +9,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Values;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +170,46 @@ class ShareObjectsTest {
     }
 
     /** Returns what compares the next chunk of an image, and tells whether there was one. */
+    @Test
+    void aKeyIsLookedUpWhileAWriterThatHoldsTheLockStandsStill() {
+        apply(new Change.Put(key(1), Fields.NONE), true);
+        queue.flush();
+
+        synchronized (share) {
+            assertThat(CompletableFuture.supplyAsync(() -> List.of(has(key(1)), has(key(2)))))
+                    .succeedsWithin(Duration.ofMinutes(1))
+                    .isEqualTo(List.of(true, false));
+        }
+    }
+
+    /** Every fourth key stays, the one after it never comes, and the others come, grow, shrink and go. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 60, 1000})
+    void aKeyIsFoundWhileAnotherThreadMovesItsNeighbours(int keys) {
+        share = ShareObjects.withLargePages();
+        for (int number = 0; number < keys; number += 4) {
+            apply(new Change.Put(key(number), Fields.NONE), false);
+        }
+        CompletableFuture<Void> writing = CompletableFuture.runAsync(() -> {
+            for (int step = 0; step < 300_000; step++) {
+                Key key = key(random.nextInt(keys) | 2);
+                boolean deletes = random.nextInt(10) < (step / 2000 % 2 == 0 ? 2 : 9);
+                apply(deletes ? new Change.Delete(key) : new Change.Patch(key, randomPatch()), true);
+            }
+        });
+
+        int wrongAnswers = 0;
+        for (int number = 0; !writing.isDone(); number = (number + 4) % keys) {
+            wrongAnswers += has(key(number)) && !has(key(number + 1)) ? 0 : 1;
+        }
+        writing.join();
+        assertThat(wrongAnswers).isZero();
+    }
+
+    private boolean has(Key key) {
+        return share.has(key.bytes(), 0, key.length(), key.hashCode());
+    }
+
     private static BooleanSupplier readerOf(ShareImage image, ShareCopy.Chunks expected) {
         return () -> {
             var out = new ByteWriter();
@@ -243,6 +284,7 @@ class ShareObjectsTest {
 
     private void checkLookUps() {
         Key key = key(random.nextInt(keyCount));
+        assertThat(has(key)).isEqualTo(objects.containsKey(key));
         assertThat(share.objectAt(key)).isEqualTo(objects.get(key));
         assertThat(share.lastWriteOf(key)).isEqualTo(times.getOrDefault(key, 0L));
         assertThat(share.objects().size()).isEqualTo(objects.size());

@@ -79,6 +79,11 @@ public final class StoreGroup {
 
     private long droppedBytes;
     private long countDataAtMicros = Long.MIN_VALUE;
+
+    /** Counts are numbered, as the result of one may come after a later one's, or after its state has gone. */
+    private long countsBegun;
+
+    private long countsOutdated;
     private boolean isHeldBack;
 
     /** Makes a replica of a group that judges only ids born after the given time by itself. The first helper is a second thread for its objects, and all help to load its checkpoint and to replay its log. */
@@ -249,6 +254,7 @@ public final class StoreGroup {
         if (tidying != null) {
             tidying.cancel();
         }
+        countsOutdated = countsBegun;
         state.catchUp();
         history.close();
         indexer.stop();
@@ -287,7 +293,14 @@ public final class StoreGroup {
     private void countData() {
         if (context.nowMicros() >= countDataAtMicros) {
             countDataAtMicros = context.nowMicros() + context.paths().silence().tickMicros();
-            Heap.Use use = state.heapUse();
+            long number = ++countsBegun;
+            state.countHeapUse(context.loop(), use -> onCounted(number, use));
+        }
+    }
+
+    private void onCounted(long number, Heap.Use use) {
+        if (number > countsOutdated) {
+            countsOutdated = number;
             context.heap().noteReplica(context.group(), indexer.addTo(use));
             droppedBytes += Math.max(0, objectBytes - use.objectBytes());
             objectBytes = use.objectBytes();
@@ -298,6 +311,7 @@ public final class StoreGroup {
 
     private void replaceState(GroupState restored) {
         objectBytes = 0;
+        countsOutdated = countsBegun;
         state.catchUp();
         state = restored;
         indexer.stop();

@@ -110,7 +110,7 @@ final class BirthRanges {
 
     /** Drops the ranges that lie wholly below the birth. */
     void forgetBelow(long birth) {
-        while (!lower.isEmpty() && lower.firstEntry().getValue() <= birth) {
+        while (lowerEnd >= 0 && !lower.isEmpty() && lower.firstEntry().getValue() <= birth) {
             lower.pollFirstEntry();
         }
         dropEdges(edgesThrough(birth) / 2 * 2);

@@ -147,14 +147,14 @@ public final class Ledger {
                 && libraryIds.tryRecordUsual(commit, acknowledgement);
     }
 
-    /** Brings into the processor's cache what is about to be asked of an id of this origin. */
-    public void prefetch(long origin) {
-        libraryIds.prefetch(origin);
+    /** Brings into the processor's cache what is about to be asked of ids of the first so many origins. */
+    public void prefetch(long[] origins, int count) {
+        libraryIds.prefetch(origins, count);
     }
 
-    /** Does the same for an id whose commit is about to be recorded. */
-    public void prefetchToRecord(long origin) {
-        libraryIds.prefetchToRecord(origin);
+    /** Does the same for ids whose commits are about to be recorded. */
+    public void prefetchToRecord(long[] origins, int count) {
+        libraryIds.prefetchToRecord(origins, count);
     }
 
     /** Returns the time at which some attempt of the id committed, or 0 if there is no record of that. */

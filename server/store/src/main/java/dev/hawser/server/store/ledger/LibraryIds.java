@@ -9,7 +9,6 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.server.peers.Decided;
 import dev.hawser.server.store.log.CommitCursor;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -77,6 +76,9 @@ final class LibraryIds {
 
     /** Origins that have been found, by their hashes. The map would take three more waits for memory. */
     private @Nullable OfOrigin[] cache = new OfOrigin[1];
+
+    /** The places in the cache of the origins that are being prefetched. */
+    private int[] prefetched = {};
 
     @SuppressWarnings("UnusedVariable")
     private long loaded;
@@ -173,18 +175,22 @@ final class LibraryIds {
 
     /** A commit that is still here has not been delivered, so it stays until the long floor has passed it too. */
     void forget(long floor, long longFloor) {
-        Arrays.fill(cache, null);
         partners.forgetBelow(floor);
         origins.values().removeIf(origin -> {
+            heldBytes -= origin.heldBytes();
             origin.delivered.forgetBelow(floor);
             for (Verdict verdict : origin.verdicts.through(floor - 1)) {
                 if (!verdict.isCommit() || verdict.detail() < longFloor) {
                     origin.verdicts.remove(verdict.birth());
                 }
             }
-            return origin.delivered.count() == 0 && origin.verdicts.size() == 0;
+            if (origin.delivered.count() == 0 && origin.verdicts.size() == 0) {
+                cache[placeOf(origin.number)] = null;
+                return true;
+            }
+            heldBytes += origin.heldBytes();
+            return false;
         });
-        heldBytes = origins.values().stream().mapToLong(OfOrigin::heldBytes).sum();
     }
 
     void forEachVerdict(BiConsumer<TxId, Verdict> action) {
@@ -256,14 +262,33 @@ final class LibraryIds {
         }
     }
 
-    void prefetch(long number) {
-        OfOrigin origin = cache[placeOf(number)];
-        loaded += origin == null ? 0 : origin.highestBirth;
+    /** Each step along the pointers has a short loop of its own, so that the waits for memory overlap. */
+    void prefetch(long[] numbers, int count) {
+        prefetched = count <= prefetched.length ? prefetched : new int[count];
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            prefetched[i] = placeOf(numbers[i]);
+            sum += cache[prefetched[i]] == null ? 0 : 1;
+        }
+        for (int i = 0; i < count; i++) {
+            OfOrigin origin = cache[prefetched[i]];
+            sum += origin == null ? 0 : origin.highestBirth + origin.owner;
+        }
+        loaded += sum;
     }
 
-    void prefetchToRecord(long number) {
-        OfOrigin origin = cache[placeOf(number)];
-        loaded += origin == null ? 0 : origin.verdicts.load() + origin.delivered.load();
+    void prefetchToRecord(long[] numbers, int count) {
+        prefetch(numbers, count);
+        long sum = 0;
+        for (int i = 0; i < count; i++) {
+            OfOrigin origin = cache[prefetched[i]];
+            sum += origin == null ? 0 : origin.verdicts.size() + origin.delivered.count();
+        }
+        for (int i = 0; i < count; i++) {
+            OfOrigin origin = cache[prefetched[i]];
+            sum += origin == null ? 0 : origin.verdicts.load() + origin.delivered.load();
+        }
+        loaded += sum;
     }
 
     private int placeOf(long number) {

@@ -144,6 +144,9 @@ final class VerdictsByBirth {
 
     /** Returns the verdicts up to a birth, in their order. */
     List<Verdict> through(long birth) {
+        if (otherCount == 0 && (head == tail || birthAt(head) > birth)) {
+            return List.of();
+        }
         List<Verdict> verdicts = new ArrayList<>(others.headMap(birth, true).values());
         for (int index = head; index < tail && birthAt(index) <= birth; index++) {
             verdicts.add(verdictAt(index));

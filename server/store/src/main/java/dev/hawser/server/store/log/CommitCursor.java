@@ -16,6 +16,7 @@ public final class CommitCursor {
     private int acknowledgementStart;
     private int groupCount;
     private int authorStart;
+    private int authorEnd;
     private int entriesStart;
     private int end;
 
@@ -45,6 +46,7 @@ public final class CommitCursor {
         authorStart = in.position();
         in.skipBytes();
         in.skipBytes();
+        authorEnd = in.position();
         entriesStart = in.skipBytes();
         end = in.position();
         return true;
@@ -88,10 +90,7 @@ public final class CommitCursor {
 
     /** Returns the identity and the label, given the array that it has read. */
     public Slice authorIn(byte[] array) {
-        var in = new ByteReader(array, authorStart, end - authorStart);
-        in.skipBytes();
-        in.skipBytes();
-        return new Slice(array, authorStart, in.position() - authorStart);
+        return new Slice(array, authorStart, authorEnd - authorStart);
     }
 
     public int entriesStart() {

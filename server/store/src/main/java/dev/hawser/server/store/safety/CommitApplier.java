@@ -22,6 +22,7 @@ final class CommitApplier {
 
     private final GroupState state;
     private final CommitCursor[] commits = new CommitCursor[AT_ONCE];
+    private final long[] origins = new long[AT_ONCE];
     private final ByteReader part = new ByteReader(Fields.NONE);
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the reads.
@@ -43,8 +44,9 @@ final class CommitApplier {
                 count++;
             }
             for (int i = 0; i < count; i++) {
-                state.ledger.prefetchToRecord(commits[i].origin());
+                origins[i] = commits[i].origin();
             }
+            state.ledger.prefetchToRecord(origins, count);
             for (int i = 0; i < count; i++) {
                 apply(commits[i], in.array(), feed);
             }

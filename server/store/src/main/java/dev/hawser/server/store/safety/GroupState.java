@@ -31,7 +31,6 @@ import dev.hawser.server.store.index.ValueIndex;
 import dev.hawser.server.store.ledger.Ages;
 import dev.hawser.server.store.ledger.Ledger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -441,20 +440,34 @@ public final class GroupState extends GroupView {
 
     /** Returns about how much of the heap its shares take. */
     public long heldBytes() {
-        return objects.sum(ShareObjects::heldBytes)
-                + moves.inTransit.values().stream()
-                        .mapToLong(ShareObjects::heldBytes)
-                        .sum();
+        return objects.totals().heldBytes()
+                + ShareTotals.of(moves.inTransit.values()).heldBytes();
     }
 
     /** Returns about how much of the heap it takes in all. */
     public Heap.Use heapUse() {
-        long deleteBytes = objects.sum(ShareObjects::deleteBytes);
-        // Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive.
+        return plus(useBesideShares(), objects.totals());
+    }
+
+    /** Has the loop take the same, now or in a moment. A busy group's thread is spared the look at every share. */
+    public void countHeapUse(Executor loop, Consumer<Heap.Use> taker) {
+        Heap.Use beside = useBesideShares();
+        objects.countInTurn(loop, totals -> taker.accept(plus(beside, totals)));
+    }
+
+    private Heap.Use useBesideShares() {
         return new Heap.Use(
-                heldBytes() - deleteBytes + eras.heldBytes(),
-                2 * deleteBytes + ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes(),
-                (long) ShareObjects.OWN_BYTES * shareCount());
+                ShareTotals.of(moves.inTransit.values()).heldBytes() + eras.heldBytes(),
+                ledger.heldBytes() + returned.heldBytes() + retiredGroups.heldBytes(),
+                0);
+    }
+
+    /** Deletes count twice, for the copies that a gateway keeps and that a checkpoint in progress keeps alive. */
+    private static Heap.Use plus(Heap.Use use, ShareTotals shares) {
+        return new Heap.Use(
+                use.objectBytes() + shares.heldBytes() - shares.deleteBytes(),
+                use.historyBytes() + 2 * shares.deleteBytes(),
+                (long) ShareObjects.OWN_BYTES * shares.shareCount());
     }
 
     /** Returns about how much of the heap a share took a moment ago, without waiting for the latest commits. */
@@ -462,11 +475,9 @@ public final class GroupState extends GroupView {
         return objects.lagging(share).heldBytes();
     }
 
-    /** Returns about how much of the heap each share takes, by id. */
+    /** Returns about how much of the heap each share took a moment ago, by id. */
     public Map<Integer, Long> bytesByShare() {
-        Map<Integer, Long> bytes = new HashMap<>();
-        shares().forEach((id, share) -> bytes.put(id, share.heldBytes()));
-        return bytes;
+        return objects.bytesByShare();
     }
 
     /** Returns the shares that have an object in the range, in no order. */
@@ -481,11 +492,11 @@ public final class GroupState extends GroupView {
     }
 
     public int shareCount() {
-        return (int) objects.sum(share -> 1);
+        return objects.shareCount();
     }
 
     public long objectCount() {
-        return objects.sum(share -> share.objects().size());
+        return objects.totals().objectCount();
     }
 
     public int storeSetVersion() {

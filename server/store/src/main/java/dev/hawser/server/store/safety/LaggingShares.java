@@ -7,12 +7,14 @@ import dev.hawser.server.shares.ChangeQueue;
 import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.history.Recorder;
 import dev.hawser.server.store.log.CommitCursor;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,18 @@ import org.jspecify.annotations.Nullable;
 final class LaggingShares {
     /** So many bytes of commits take a few milliseconds, which is then the longest wait for catching up. */
     private static final int MAX_LAG_BYTES = 512 << 10;
+
+    /** A helper that had kept up may lag by so much more for a while, so that the group goes on while the helper's core is withheld. */
+    private static final int MAX_STALL_BYTES = 4 << 20;
+
+    /** Those commits take memory, so they are at most this part of the shares. */
+    private static final int STALL_PARTS = 64;
+
+    /** Changing an object of more than this takes longer than its few bytes of log suggest. */
+    private static final int SMALL_OBJECT_BYTES = 2 << 10;
+
+    /** Reading a larger share takes longer than waking the helper. */
+    private static final int SMALL_SHARE_BYTES = 64 << 10;
 
     /** Only the group's thread changes this map, and only when it has caught up. */
     private final IntMap<ShareObjects> byId = new IntMap<>();
@@ -41,8 +55,11 @@ final class LaggingShares {
     private Recorder recorder = new Recorder();
     private long forgottenThrough;
 
-    /** By how much more it may lag, since a large commit would otherwise hold up all that follow it. */
+    /** By how much more it may lag, since a stall of the helper or a large commit would otherwise hold up all that follow. */
     private long graceBytes;
+
+    /** The grace that it has whenever the helper has kept up. */
+    private volatile long stallBytes;
 
     private volatile long index;
 
@@ -93,14 +110,37 @@ final class LaggingShares {
     }
 
     void createIfAbsent(int id) {
-        if (byId.get(id) == null) {
+        if (!byId.containsKey(id)) {
             current().put(id, ShareObjects.withLargePages());
         }
     }
 
-    /** Adds up a number of each share, which may be a moment old. */
-    long sum(ToLongFunction<ShareObjects> number) {
-        return byId.values().stream().mapToLong(number).sum();
+    int shareCount() {
+        return byId.size();
+    }
+
+    /** Returns numbers that may be a moment old. */
+    ShareTotals totals() {
+        return ShareTotals.of(byId.values());
+    }
+
+    /** Returns how much of the heap each share took a moment ago, by id. */
+    Map<Integer, Long> bytesByShare() {
+        Map<Integer, Long> bytes = new HashMap<>();
+        byId.forEach((id, share) -> bytes.put(id, share.heldBytes()));
+        return bytes;
+    }
+
+    /** Has the loop take the totals after all that has been applied so far. If it lags, the helper adds them up, whose cache has the shares. */
+    void countInTurn(Executor loop, Consumer<ShareTotals> taker) {
+        inTurn(this::count, tasks.weight() > 0, loop, taker);
+    }
+
+    private ShareTotals count() {
+        ShareTotals totals = totals();
+        stallBytes = Math.min(MAX_STALL_BYTES, totals.heldBytes() / STALL_PARTS)
+                / Math.max(1, totals.largestBytes() / SMALL_OBJECT_BYTES);
+        return totals;
     }
 
     /** Returns the index of a batch whose changes have all been made. */
@@ -133,16 +173,24 @@ final class LaggingShares {
         tasks.askForHelp();
     }
 
-    /** Reads a share as it is after all that has been applied so far, and has the loop take the result. If it lags, the helper does the reading. */
+    /** Reads a share as it is after all that has been applied so far, and has the loop take the result. The helper does all but a short reading. */
     <T> void readInTurn(int id, Function<ShareObjects, T> reader, Executor loop, Consumer<T> taker) {
         ShareObjects share = lagging(id);
-        if (tasks.weight() == 0) {
+        if (replay != null) {
             catchUp();
-            taker.accept(reader.apply(share));
+        }
+        boolean isLong = replay == null && share.heldBytes() > SMALL_SHARE_BYTES;
+        inTurn(() -> reader.apply(share), isLong || tasks.weight() > 0, loop, taker);
+    }
+
+    private <T> void inTurn(Supplier<T> reader, boolean isForHelper, Executor loop, Consumer<T> taker) {
+        if (!isForHelper) {
+            taker.accept(reader.get());
             return;
         }
-        tasks.add(1, () -> {
-            T result = reader.apply(share);
+        // With less weight, the next small batch would wait for it.
+        tasks.add(handOverBytes + 1L, () -> {
+            T result = reader.get();
             loop.execute(() -> taker.accept(result));
         });
         tasks.askForHelp();
@@ -156,7 +204,7 @@ final class LaggingShares {
         if (replay != null) {
             return;
         }
-        graceBytes = tasks.weight() < MAX_LAG_BYTES / 2 ? 0 : graceBytes;
+        graceBytes = tasks.weight() < MAX_LAG_BYTES / 2 ? stallBytes : graceBytes;
         then(() -> recorder.beginBatch(previousIndex, lastBefore, batchIndex, timeOfDayMicros));
     }
 

@@ -35,6 +35,8 @@ public final class Lookahead {
 
     private int keyCount;
 
+    private final long[] origins = new long[Math.max(MAX_ITEMS, PlainAttempts.MAX_ATTEMPTS)];
+
     @SuppressWarnings("UnusedVariable")
     private long loaded;
 
@@ -50,11 +52,14 @@ public final class Lookahead {
     /** Prefetches for the first few items, and returns for how many it has done so. That is at least one, if there are any. */
     public <T> int prefetch(Iterable<T> items, Function<T, @Nullable Command> commandOf) {
         int count = 0;
+        int attemptCount = 0;
         for (Iterator<T> next = items.iterator(); next.hasNext() && count < MAX_ITEMS; count++) {
             if (commandOf.apply(next.next()) instanceof Command.Validate validate) {
+                origins[attemptCount++] = validate.attempt().id().origin();
                 add(validate.attempt());
             }
         }
+        ledger.prefetch(origins, attemptCount);
 
         run();
         return count;
@@ -62,9 +67,10 @@ public final class Lookahead {
 
     public void prefetch(PlainAttempts attempts) {
         for (int attempt = 0; attempt < attempts.size(); attempt++) {
-            ledger.prefetch(attempts.origin(attempt));
+            origins[attempt] = attempts.origin(attempt);
             loaded += ids.load(attempts.origin(attempt), attempts.birth(attempt));
         }
+        ledger.prefetch(origins, attempts.size());
         for (int attempt = 0; attempt < attempts.size(); attempt++) {
             for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
                 for (int read = attempts.firstRead(part); read < attempts.firstWrite(part); read++) {
@@ -102,7 +108,6 @@ public final class Lookahead {
 
     /** A put or a patch is decided without its object. */
     private void add(Attempt attempt) {
-        ledger.prefetch(attempt.id().origin());
 
         if (attempt.parts() instanceof PlainParts parts) {
             for (int part = 0; part < parts.size(); part++) {

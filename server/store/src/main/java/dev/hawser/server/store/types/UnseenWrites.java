@@ -1,9 +1,11 @@
 package dev.hawser.server.store.types;
 
+import dev.hawser.kernel.bytes.Bytes;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.commit.Part;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyHash;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
@@ -84,16 +86,19 @@ public final class UnseenWrites {
 
     /** Notes a key that is to be written. Returns false only if no key of another type has been written or prepared since the snapshot. */
     public boolean mayMeetOtherKeyType(int share, byte[] key, int from, int to, long snapshot) {
-        int hash = 0;
+        long hash = 0;
         int end = from;
-        for (; end < to && (key[end] & 0xFF) >= ' '; end++) {
-            hash = 31 * hash + key[end];
+        for (int inName = Long.BYTES; inName == Long.BYTES && end < to; end += inName) {
+            long word = Bytes.wordAt(key, end, to - end);
+            // A name ends at the first byte below a space, which has none of its three high bits.
+            inName = Long.numberOfLeadingZeros(~(word | word << 1 | word << 2) & 0x8080_8080_8080_8080L) / Byte.SIZE;
+            hash = 31 * hash + (inName == 0 ? 0 : word >>> (Long.SIZE - Byte.SIZE * inName));
         }
         int rivals = end < to ? rivalKinds[key[end]] : 0;
         if (rivals == 0) {
             return false;
         }
-        int slot = hash & (SLOTS - 1);
+        int slot = KeyHash.of(hash) & (SLOTS - 1);
         usedKinds[slot] = (short) (usedKinds[slot] | (1 << key[end]));
         return (usedKinds[slot] & rivals) != 0 || (snapshot < unnotedThrough && hadRivals(share, key, from, to));
     }

@@ -11,11 +11,13 @@ import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Write;
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.peers.Vote;
 import dev.hawser.server.store.log.Command;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -77,6 +79,73 @@ class LaggingSharesTest {
 
         assertThat(vote).isEqualTo(new Vote.No(new Denial(Denial.Reason.OBJECT_TOO_LARGE, 1, key)));
         assertThat(state.share(1).sizeOf(key)).isBetween(Fields.MAX_OBJECT_BYTES - 7_100, Fields.MAX_OBJECT_BYTES);
+    }
+
+    @Test
+    void aHelperThatHadKeptUpMayStallForAWhileBeforeTheGroupDoesItsWork() {
+        assertThat(bytesBeforeTheGroupHelps(1_000)).isBetween(650_000L, 900_000L);
+    }
+
+    @Test
+    void largeObjectsGetNextToNoSuchGraceAsTheirChangesTakeLong() {
+        assertThat(bytesBeforeTheGroupHelps(200_000)).isBetween(500_000L, 550_000L);
+    }
+
+    /** Fills a share with 40 MB of such objects, and then has its helper stall. */
+    private long bytesBeforeTheGroupHelps(int objectBytes) {
+        byte[] object = Fields.of("a", new byte[objectBytes]);
+        for (int number = 0; number < 40_000_000 / objectBytes; number++) {
+            commit(new Change.Put(Key.EMPTY.plusLong(number), object));
+        }
+        state.countHeapUse(Runnable::run, use -> {});
+        state.shareWorkWith(List.<Executor>of(task -> {}), 0);
+        long objectCount = state.objectCount();
+        long bytes = 0;
+        while (state.objectCount() == objectCount) {
+            bytes += commit(new Change.Put(Key.of("new").plusLong(bytes), Fields.of("a", new byte[1_000])));
+        }
+        return bytes;
+    }
+
+    @Test
+    void aBusyGroupLeavesItsAccountsToTheHelperAndWaitsForNone() {
+        Deque<Runnable> helper = new ArrayDeque<>();
+        state.shareWorkWith(List.<Executor>of(helper::add), 0);
+        commit(new Change.Put(Key.of("a"), UNKNOWN));
+        List<Heap.Use> counted = new ArrayList<>();
+
+        state.countHeapUse(Runnable::run, counted::add);
+        state.bytesByShare();
+        assertThat(counted).isEmpty();
+        assertThat(state.objectCount()).isZero();
+
+        helper.remove().run();
+        assertThat(state.objectCount()).isOne();
+        assertThat(counted).containsExactly(state.heapUse());
+    }
+
+    @Test
+    void theHelperReadsALargeShareEvenIfNothingLags() {
+        commit(new Change.Put(Key.of("a"), Fields.of("a", new byte[100_000])));
+        Deque<Runnable> helper = new ArrayDeque<>();
+        state.shareWorkWith(List.<Executor>of(helper::add), 2_000);
+        List<Long> read = new ArrayList<>();
+
+        state.readInTurn(1, share -> share.keyCount(false), Runnable::run, read::add);
+        commit(new Change.Put(Key.of("b"), KNOWN));
+        assertThat(read).isEmpty();
+
+        helper.remove().run();
+        assertThat(read).containsExactly(1L);
+    }
+
+    /** Returns the size of its batch. */
+    private int commit(Write write) {
+        Decider.Draft draft = decider.begin(last, 0, 0);
+        draft.decide(ScriptedGroup.asReceived(attempt(state.last(), List.of(), write)));
+        byte[] batch = draft.finish();
+        assertThat(apply(batch)).singleElement().isInstanceOf(Vote.Committed.class);
+        return batch.length;
     }
 
     private void play(boolean keysHashAlike) {
