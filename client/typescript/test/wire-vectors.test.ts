@@ -172,6 +172,7 @@ const toGateway: ToGateway[] = [
   { kind: 'mayMove', gateways: ['127.0.0.1:7400'] },
   { kind: 'stay' },
   { kind: 'overloaded' },
+  { kind: 'busy' },
   { kind: 'mayFallSilent', micros: 70_000 },
   { kind: 'keepLease', share: 'yard', token: -42n, ends: true },
   {

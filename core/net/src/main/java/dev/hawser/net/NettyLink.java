@@ -29,8 +29,11 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private static final long DRAINED_BELOW_BYTES = 128 << 10;
     private static final long MAX_QUEUED_BYTES = 512 << 20;
 
-    /** Others may queue behind this process's turn, and would all wait for a packet that was lost. */
-    private static final int RESEND_MICROS = 30_000;
+    /**
+     * Others may queue behind this process's turn, and would all wait for a packet that was lost. But Linux delays no acknowledgement for
+     * longer than this, less a tick of its clock, and one delay must span a crowd's beat.
+     */
+    private static final int RESEND_MICROS = 44_000;
 
     private final NettyLoop loop;
     private final Outbox outbox;

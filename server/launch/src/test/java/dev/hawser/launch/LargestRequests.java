@@ -239,6 +239,7 @@ final class LargestRequests {
                 notice(ask -> new Receipt(0)),
                 notice(ask -> new Overloaded()),
                 notice(ask -> new MayFallSilent(MINUTE)),
+                notice(ask -> new ToGateway.Busy()),
                 notice(ask -> new Renew("t".repeat(Authenticator.MAX_TOKEN_CHARS))),
                 notice(ask -> new MayMove(List.of())),
                 notice(ask -> new Stay()));

@@ -446,6 +446,12 @@ public sealed interface ToGateway extends Message {
     @Kind(35)
     record Overloaded() implements ToGateway {}
 
+    /** Goes with a probe while the process is short of processor time, from version 12. For a second it then gets fewer and larger frames. */
+    @Kind(44)
+    record Busy() implements ToGateway {
+        public static final int FIRST_VERSION = 12;
+    }
+
     /**
      * Says that until its next probe the process may be silent for so much longer than usual, as its only thread is about to run a body. Ten
      * minutes count at most. It saves the session, but no turn.

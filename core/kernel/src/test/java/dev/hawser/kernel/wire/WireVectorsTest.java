@@ -172,6 +172,7 @@ class WireVectorsTest {
         messages.put("mayMove", new ToGateway.MayMove(List.of("127.0.0.1:7400")));
         messages.put("stay", new ToGateway.Stay());
         messages.put("overloaded", new ToGateway.Overloaded());
+        messages.put("busy", new ToGateway.Busy());
         messages.put("mayFallSilent", new ToGateway.MayFallSilent(70_000));
         messages.put("keepLease", new ToGateway.KeepLease("yard", -42, true));
         messages.put(

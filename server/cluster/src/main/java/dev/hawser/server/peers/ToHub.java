@@ -96,6 +96,12 @@ public sealed interface ToHub extends Message {
     @Kind(21)
     record Crowded(int group, boolean isPaced) implements ToHub {}
 
+    /** Goes with the answer to {@code AskLatest} while processes queue for keys of these shares. Their watchers keep the full beat. */
+    @Kind(22)
+    record HotShares(List<Integer> shares) implements ToHub {
+        public static final int FIRST_VERSION = 12;
+    }
+
     /** Answers {@code Want} with later closed times, for a hub that has the feed up to exactly this index. */
     @Kind(6)
     record Pledge(int group, long index, ClosedTimes closed) implements ToHub {}

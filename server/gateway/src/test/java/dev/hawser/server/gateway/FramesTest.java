@@ -13,6 +13,7 @@ import dev.hawser.kernel.wire.ToProcess.Committed;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.kernel.wire.ToProcess.Pulse;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.server.peers.Vote;
@@ -65,7 +66,7 @@ class FramesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 20", "150, 20", "300, 30", "600, 40"})
+    @CsvSource({"20, 20", "70, 20", "100, 28", "150, 36", "600, 36"})
     void aCrowdsFramesAreSpreadOverABeatThatGrowsWithIt(int sessions, int beatMillis) {
         List<ScriptedProcess> crowd = crowdOf(sessions);
         var lastFrameAt = new int[sessions];
@@ -87,11 +88,62 @@ class FramesTest {
         assertThat(frames).isCloseTo(sessions * 600 / beatMillis, withinPercentage(10));
     }
 
+    @ParameterizedTest
+    @CsvSource({"150, 20", "300, 30", "600, 36"})
+    void theWatchersOfAHotKeyWaitLongerOnlyInAFarLargerCrowd(int sessions, int beatMillis) {
+        ScriptedProcess watcher = crowdOf(sessions).get(0);
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.HotShares(List.of(yard.id())));
+        assertThat(floodedBeatMillisOf(watcher)).isCloseTo(beatMillis, within(1));
+
+        flood(2_000);
+        assertThat(floodedBeatMillisOf(watcher)).isCloseTo(36, within(1));
+    }
+
+    @Test
+    void aQuietSharesWatcherKeepsTheFullBeatInAFloodedCrowd() {
+        ScriptedProcess watcher = scene.process(berth);
+        crowdOf(150);
+        for (int change = 0; change < 20; change++) {
+            watcher.say(new ToGateway.Busy());
+            long time = scene.second.commit(berth, add("a", 1));
+            flood(21);
+            assertThat(watcher.entryTimes).contains(time);
+            flood(30 + change);
+        }
+    }
+
+    @Test
+    void aProcessThatIsShortOfTimeGetsFewerFramesForASecondUnlessItWatchesAHotKey() {
+        ScriptedProcess watcher = crowdOf(1).get(0);
+        watcher.say(new ToGateway.Busy());
+        assertThat(floodedBeatMillisOf(watcher)).isCloseTo(60, within(4));
+        flood(100);
+        assertThat(floodedBeatMillisOf(watcher)).isEqualTo(20);
+
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.HotShares(List.of(yard.id())));
+        watcher.say(new ToGateway.Busy());
+        assertThat(floodedBeatMillisOf(watcher)).isEqualTo(20);
+    }
+
+    private int floodedBeatMillisOf(ScriptedProcess watcher) {
+        flood(100);
+        watcher.take(FrameEnd.class);
+        flood(900);
+        return 900 / watcher.take(FrameEnd.class).size();
+    }
+
+    private void flood(int millis) {
+        for (int i = 0; i < millis; i++) {
+            scene.first.commit(yard, add("a", 1));
+            scene.runMillis(1);
+        }
+    }
+
     /** Returns watchers whose beats have settled. */
     private List<ScriptedProcess> crowdOf(int sessions) {
         List<ScriptedProcess> crowd =
                 Stream.generate(() -> scene.process(yard)).limit(sessions).toList();
-        scene.runMillis(100);
+        flood(300);
         crowd.forEach(process -> process.take(FrameEnd.class));
         return crowd;
     }

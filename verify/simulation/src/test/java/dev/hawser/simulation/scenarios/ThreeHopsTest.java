@@ -7,6 +7,7 @@ import dev.hawser.kernel.wire.Message;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.Versions;
+import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -75,6 +76,22 @@ class ThreeHopsTest {
 
         assertThat(hopsPerHandoff()).isBetween(4.0, 4.5);
         assertThat(seen).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gatewaysAreToldWhichShareIsHotOnceTheClusterHasSwitched(boolean hasSwitched) {
+        begin(3, hasSwitched ? Versions.CLUSTER.newest() : Versions.CLUSTER.oldest(), false);
+        List<Message> told = new ArrayList<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            Wiretap.unpack(to, parcel).stream()
+                .filter(ToHub.HotShares.class::isInstance)
+                .forEach(told::add);
+            return true;
+        });
+        story.passMillis(500);
+
+        assertThat(told.isEmpty()).isNotEqualTo(hasSwitched);
     }
 
     @Test

@@ -173,6 +173,7 @@ class TokensTest {
                 new Row(new ToGateway.Receipt(0), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Overloaded(), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.MayFallSilent(1), NEEDS_NO_RIGHT),
+                new Row(new ToGateway.Busy(), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Renew("token"), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.MayMove(List.of()), NEEDS_NO_RIGHT),
                 new Row(new ToGateway.Stay(), NEEDS_NO_RIGHT),

@@ -3,7 +3,12 @@ package dev.hawser.server.gateway.frames;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Silence;
 
-/** Says when one session needs its next beat, and when it has been too long without a frame. */
+/**
+ * Says when one session needs its next beat, and when it has been too long without a frame.
+ *
+ * <p>Only a session that is <em>flooded</em>, which means that beat after beat has changes for it, is ever made to wait longer than was
+ * set. Any other costs few packets anyway.
+ */
 final class Cadence {
     /** With nothing else to say, a frame still moves the view this often. */
     private static final int QUIET_TICKS = 3;
@@ -11,21 +16,39 @@ final class Cadence {
     /** A process that has taken a turn keeps the full beat this long, since a stale view would make it lose again. */
     private static final int CONTENDER_TICKS = 50;
 
+    /** A process that is short of time says so with each probe, and one or two of those may be late. */
+    private static final int BUSY_PROBES = 4;
+
+    private static final int FLOODED_FROM_BEATS = 4;
     private static final long LONG_AGO_MICROS = Long.MIN_VALUE / 2;
 
     private final Silence silence;
     private final Loop loop;
     private final Pacer pacer;
+    private final ShareSet open;
+    private final Joins joins;
     private long lastFrameAtMicros;
     private boolean isLastFrameOffBeat;
     private long contendsUntilMicros = Long.MIN_VALUE;
+    private long busyUntilMicros = Long.MIN_VALUE;
+    private boolean hasHadChanges;
+    private int beatsWithChanges;
+    private long gapMicros;
 
     /** A session that resumes with shares is owed a frame from the start. */
-    Cadence(Loop loop, Pacer pacer, boolean resumes, Silence silence) {
+    Cadence(Loop loop, Pacer pacer, boolean resumes, Silence silence, ShareSet open, Joins joins) {
         this.silence = silence;
         this.loop = loop;
         this.pacer = pacer;
+        this.open = open;
+        this.joins = joins;
+        this.gapMicros = pacer.beatMicros();
         this.lastFrameAtMicros = loop.nowMicros() - (resumes ? silence.microsOf(QUIET_TICKS) : 0);
+    }
+
+    /** Hears that a frame which is not empty has been begun. */
+    void onChanges() {
+        hasHadChanges = true;
     }
 
     void onFrame() {
@@ -35,6 +58,15 @@ final class Cadence {
 
     void onTurn() {
         contendsUntilMicros = loop.nowMicros() + silence.microsOf(CONTENDER_TICKS);
+    }
+
+    /** Hears that the process is short of time. */
+    void onBusy() {
+        busyUntilMicros = loop.nowMicros() + BUSY_PROBES * silence.probeMicros();
+    }
+
+    boolean isFlooded() {
+        return beatsWithChanges == FLOODED_FROM_BEATS;
     }
 
     /** Returns the moment that is a beat after a frame which has been hurried since the last call, or else one long ago. */
@@ -47,17 +79,26 @@ final class Cadence {
     /** Hears that a beat has run, with any frame that it has made, and returns the gap to the next. */
     long onBeat(long dueMicros) {
         isLastFrameOffBeat = false;
+        beatsWithChanges = hasHadChanges ? Math.min(beatsWithChanges + 1, FLOODED_FROM_BEATS) : 0;
+        hasHadChanges = false;
         return beatMicros(dueMicros);
     }
 
     private long beatMicros(long nowMicros) {
-        return nowMicros < contendsUntilMicros ? pacer.beatMicros() : pacer.watchersBeatMicros();
+        if (!isFlooded() || nowMicros < contendsUntilMicros || !joins.isEmpty()) {
+            gapMicros = pacer.beatMicros();
+        } else if (open.hasHotKeyAt(nowMicros)) {
+            gapMicros = pacer.hotBeatMicros();
+        } else {
+            gapMicros = nowMicros < busyUntilMicros ? pacer.longestBeatMicros() : pacer.floodedBeatMicros();
+        }
+        return gapMicros;
     }
 
     /** Tells whether the last beat has brought a frame, and the gap to the next is no longer than this. */
     boolean isFlowingWithin(long micros) {
-        long gapMicros = pacer.watchersBeatMicros() + pacer.slackMicros();
-        return gapMicros <= micros && loop.nowMicros() - lastFrameAtMicros <= gapMicros;
+        long longestMicros = gapMicros + pacer.slackMicros();
+        return longestMicros <= micros && loop.nowMicros() - lastFrameAtMicros <= longestMicros;
     }
 
     boolean hasBeenQuiet() {

@@ -98,7 +98,7 @@ public final class FrameStream {
         this.deletions = new DeletionNotices(routes.hub(), open, aside, this::hurry);
         this.hurry = new Hurry(routes, pacer, open, this::stir);
         this.keepingUp = new KeepingUp(routes, pacer, open, this::hurry);
-        this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence());
+        this.cadence = new Cadence(routes.loop(), pacer, !shares.isEmpty(), routes.silence(), open, joins);
         this.maker = new FrameMaker(routes, counts, open, joins, movedCopies, hurry, cadence, probes, this::hurry);
         this.writer = new FrameWriter(routes.loop(), pacer, outlet, this::tellProgress, this::finish);
         resumePoints.forEach(point -> this.resumePoints.put(point.share(), point));
@@ -189,6 +189,11 @@ public final class FrameStream {
 
     public void probed(long number) {
         probes.arrived(number, routes.hub().poll());
+    }
+
+    /** Hears that the process is short of time, and would rather have fewer and larger frames. */
+    public void onBusy() {
+        cadence.onBusy();
     }
 
     /** Tells whether frames are flowing, and the beat will flush the outlet within so long. */
@@ -381,6 +386,9 @@ public final class FrameStream {
                     : maker.nextOnDemand(view, writer.mostOwnBytes(), this::tellOfGap);
             if (next == null) {
                 return;
+            }
+            if (!next.isEmpty()) {
+                cadence.onChanges();
             }
             movedCopies.onFrame(open);
             if (!resumePoints.isEmpty()) {

@@ -195,6 +195,15 @@ final class ShareSet {
         }
     }
 
+    boolean hasHotKeyAt(long nowMicros) {
+        for (OpenShare share : shares()) {
+            if (share.tap().hasHotKeyAt(nowMicros)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     int countUnreachableGroups() {
         int count = 0;
         for (GroupProgress group : groups()) {

@@ -37,6 +37,7 @@ public final class ShareTap {
     private volatile long deletedAt = GroupProgress.UNKNOWN;
     private volatile boolean lacksRoom;
     private volatile long slowDownloadAt = Long.MIN_VALUE;
+    private volatile long hotUntilMicros = Long.MIN_VALUE;
 
     ShareTap(int share, GroupProgress progress, int move) {
         this(share, progress, move, 0, new AtomicInteger(), new AtomicInteger(), new AtomicInteger(NO_OBJECTS));
@@ -181,6 +182,15 @@ public final class ShareTap {
 
     boolean hasHadSlowDownloadSince(long time) {
         return slowDownloadAt >= time;
+    }
+
+    /** Tells whether the leader has lately said that processes queue for one of the share's keys. */
+    public boolean hasHotKeyAt(long nowMicros) {
+        return nowMicros < hotUntilMicros;
+    }
+
+    void setHotUntil(long micros) {
+        hotUntilMicros = micros;
     }
 
     /** Undoes one {@link Hub#hold}. */

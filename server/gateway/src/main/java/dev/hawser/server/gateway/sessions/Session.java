@@ -174,6 +174,8 @@ final class Session implements Caller, Fetches.Reader {
         } else if (message instanceof ToGateway.Overloaded) {
             overloadedUntilMicros = services.routes().loop().nowMicros()
                     + services.routes().silence().patienceMicros();
+        } else if (message instanceof ToGateway.Busy) {
+            frames.onBusy();
         } else if (message instanceof ToGateway.Have have) {
             ByteReader.require(!services.routes().isImpossible(have.view()), "a view lies far in the future");
             frames.skipTo(have.view());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Finds the keys on which different processes ask for turns many times a second. Turns on such a key are worth a shortcut to this
@@ -35,6 +36,9 @@ public final class HotKeys {
     /** The claim that was asked for longest ago comes first. */
     private final Map<Claim, Heat> heats = new LinkedHashMap<>();
 
+    /** For the shares that have lately had a request for a hot key, until when they count as hot. */
+    private final Map<Integer, Long> hotUntilByShare = new TreeMap<>();
+
     /** A key gets hot while the requests for it are less than the gap apart. */
     public HotKeys(long gapMicros, Silence silence) {
         this.silence = silence;
@@ -51,9 +55,16 @@ public final class HotKeys {
                     && counted++ < MAX_CLAIMS_COUNTED
                     && warm(claim, turn.id().origin(), nowMicros) > silence.microsOf(HOT_TICKS)) {
                 hot.add(claim);
+                hotUntilByShare.put(claim.share(), nowMicros + silence.microsOf(HOT_TICKS));
             }
         }
         return hot;
+    }
+
+    /** Returns the shares that have a hot key. */
+    public List<Integer> shares(long nowMicros) {
+        hotUntilByShare.values().removeIf(untilMicros -> untilMicros <= nowMicros);
+        return List.copyOf(hotUntilByShare.keySet());
     }
 
     /** Tells whether one of a turn's first writes is to a hot key. */

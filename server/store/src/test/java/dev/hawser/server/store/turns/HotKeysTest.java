@@ -22,8 +22,10 @@ class HotKeysTest {
             requestAfter(10, turn, "header");
         }
         assertThat(requestAfter(10, 20, "header")).extracting(Claim::span).containsExactly(Key.of("header"));
+        assertThat(hotKeys.shares(nowMicros)).hasSize(1);
 
         assertThat(requestAfter(1_000, 21, "header")).isEmpty();
+        assertThat(hotKeys.shares(nowMicros)).isEmpty();
     }
 
     @Test
