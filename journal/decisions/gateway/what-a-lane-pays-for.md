@@ -1,6 +1,6 @@
 # What does a lane pay for?
 
-**Status: current.** It goes on from [copies](copies.md), and corrects that page's estimate of what a frame costs.
+**Status: partly replaced.** [Fewer packets](fewer-packets.md) has since stretched the beat, and let the lane nap. This page goes on from [copies](copies.md), and corrects that page's estimate of what a frame costs.
 
 ## The problem
 

@@ -22,6 +22,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -228,6 +229,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
             return () -> scheduled.cancel(false);
         } catch (RejectedExecutionException alreadyClosed) {
             return () -> {};
+        }
+    }
+
+    @Override
+    public void napWhile(long periodMicros, BooleanSupplier condition) {
+        if (Sockets.HAS_IO_HANDLERS) {
+            PromptEventLoop.setOnIdle(eventLoop, () -> {
+                if (condition.getAsBoolean()) {
+                    LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(periodMicros - nowMicros() % periodMicros));
+                }
+            });
         }
     }
 

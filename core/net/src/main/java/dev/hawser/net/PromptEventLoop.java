@@ -20,6 +20,7 @@ class PromptEventLoop extends SingleThreadIoEventLoop {
     private final Consumer<Throwable> onFailure;
     private final Runnable beforeTask;
     private final Runnable afterPass;
+    private Runnable onIdle = () -> {};
 
     /** Hides this class from callers, as the JVM cannot even load it beside Netty 4.1. */
     static SingleThreadEventLoop create(
@@ -39,6 +40,11 @@ class PromptEventLoop extends SingleThreadIoEventLoop {
         this.afterPass = afterPass;
     }
 
+    /** Names what runs after each pass that leaves no task and no timer due. */
+    static void setOnIdle(SingleThreadEventLoop loop, Runnable onIdle) {
+        ((PromptEventLoop) loop).onIdle = onIdle;
+    }
+
     @Override
     protected boolean runAllTasks(long unusedTimeoutNanos) {
         long startNanos = ticker().nanoTime();
@@ -56,6 +62,9 @@ class PromptEventLoop extends SingleThreadIoEventLoop {
         }
         afterPass.run();
         afterRunningAllTasks();
+        if (!hasTasks() && !hasScheduledTasks()) {
+            onIdle.run();
+        }
         return ranAny;
     }
 

@@ -49,6 +49,17 @@ class NettyLoopTest {
     }
 
     @Test
+    void whatComesDuringANapWaitsForTheNextPeriod() throws Exception {
+        long periodMicros = 200_000;
+        var naps = new LinkedBlockingQueue<Long>();
+        loop.execute(() -> loop.napWhile(periodMicros, () -> naps.add(loop.nowMicros() / periodMicros)));
+        long period = naps.take();
+        loop.execute(() -> events.add(loop.nowMicros() / periodMicros));
+
+        assertThat((Long) events.take()).isGreaterThan(period);
+    }
+
+    @Test
     void endlessWorkStarvesNeitherTimersNorClosing() throws Exception {
         loop.execute(this::workForever);
         loop.schedule(1_000, () -> events.add("timer"));

@@ -1,6 +1,7 @@
 package dev.hawser.kernel.runtime;
 
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -36,6 +37,12 @@ public interface Loop extends Executor {
 
     /** Runs the task once the delay has passed. Any thread may call it. */
     Timer schedule(long delayMicros, Runnable task);
+
+    /**
+     * Lets the loop sleep on until the next multiple of the period, whenever it runs out of work and the condition holds. Messages, tasks and
+     * timers that come meanwhile wait, and then share one waking. It must be called on this loop.
+     */
+    default void napWhile(long periodMicros, BooleanSupplier condition) {}
 
     /** Returns randomness for use on this loop only. */
     RandomGenerator random();

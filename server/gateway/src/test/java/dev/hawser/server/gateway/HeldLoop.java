@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Timer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Passes its tasks to another loop, except while a test holds them back. */
@@ -14,6 +15,8 @@ final class HeldLoop implements Loop {
 
     /** How many it has been given. */
     int tasks;
+
+    BooleanSupplier mayNap = () -> false;
 
     HeldLoop(Loop loop) {
         this.loop = loop;
@@ -42,6 +45,11 @@ final class HeldLoop implements Loop {
     @Override
     public Timer schedule(long delayMicros, Runnable task) {
         return loop.schedule(delayMicros, () -> execute(task));
+    }
+
+    @Override
+    public void napWhile(long periodMicros, BooleanSupplier condition) {
+        mayNap = condition;
     }
 
     @Override

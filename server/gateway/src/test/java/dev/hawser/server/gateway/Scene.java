@@ -45,6 +45,7 @@ final class Scene implements Mesh {
 
     final ManualLoop loop = new ManualLoop();
     final HeldLoop copies = new HeldLoop(loop);
+    final HeldLoop lane = new HeldLoop(loop);
     final ClusterClock clock = new ClusterClock(loop::nowMicros);
     final Paths paths = new Paths(this, loop::nowMicros, Silence.SHIPPED);
     final ScriptedCatalog catalog = new ScriptedCatalog(2);
@@ -82,7 +83,7 @@ final class Scene implements Mesh {
         this.heap = heap;
         clock.observe(START);
         gateway = new Gateway(
-                settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, copies, List.of(loop));
+                settings, clock, paths, catalog, this::authenticate, heap, Meters.NONE, loop, copies, List.of(lane));
         gateway.start();
         settle();
     }

@@ -85,8 +85,8 @@ class ThreeHopsTest {
         List<Message> told = new ArrayList<>();
         story.cluster.meshes().tap((from, to, parcel) -> {
             Wiretap.unpack(to, parcel).stream()
-                .filter(ToHub.HotShares.class::isInstance)
-                .forEach(told::add);
+                    .filter(ToHub.HotShares.class::isInstance)
+                    .forEach(told::add);
             return true;
         });
         story.passMillis(500);

@@ -13,8 +13,8 @@
  * slice at a time, so an open downloads about what the share holds.
  *
  * <p>Frames go out on a <b>beat</b> to a process that only watches, and as soon as possible when its own commit or turn
- * is waiting. The next beat is counted from the last frame of either kind. A lane with over 200 sessions stretches the
- * beat, up to twice its length, for all but those that have lately taken a turn. Every replica keeps the last seconds of the feed, so a hub carries on where it was after a failover.
+ * is waiting. The next beat is counted from the last frame of either kind. A session whose shares change in every beat waits
+ * longer if its lane has many such, or either end is short of time ({@code Cadence}). Every replica keeps the last seconds of the feed, so a hub carries on where it was after a failover.
  *
  * <h2>Slow links</h2>
  *

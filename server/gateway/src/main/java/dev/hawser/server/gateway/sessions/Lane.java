@@ -74,6 +74,7 @@ public final class Lane {
     private final long tickMicros;
     private final Closing closing;
     private final OldCopies oldCopies;
+    private final Naps naps;
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
@@ -138,6 +139,7 @@ public final class Lane {
                 new SpareWriters(SPARE_WRITERS),
                 counts,
                 new EndedSessions());
+        this.naps = new Naps(services);
     }
 
     public Loop loop() {
@@ -161,6 +163,7 @@ public final class Lane {
         });
         services.routes().hub().onMove(loop, this::onMove);
         loop.every(tickMicros, this::tick);
+        loop.napWhile(Naps.PERIOD_MICROS, naps::areAllowed);
         loop.every(paths.silence().microsOf(OLD_COPIES_TICKS), this::reviewOldCopies);
         loop.every(paths.silence().microsOf(Referrals.REVIEW_TICKS), services.referrals()::review);
     }
@@ -339,6 +342,7 @@ public final class Lane {
         if (services.reception().isDraining()) {
             drain();
         }
+        naps.tick(tickMicros, connections.values());
         services.lateness().onTick(this::areViewsBehind);
     }
 

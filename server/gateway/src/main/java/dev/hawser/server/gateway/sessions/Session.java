@@ -456,6 +456,10 @@ final class Session implements Caller, Fetches.Reader {
         }
     }
 
+    boolean isShortcut() {
+        return shortcut;
+    }
+
     FrameStream frames() {
         return frames;
     }
