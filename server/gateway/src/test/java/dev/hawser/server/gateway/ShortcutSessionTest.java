@@ -12,7 +12,10 @@ import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToLane;
+import dev.hawser.server.gateway.access.Grant;
+import dev.hawser.server.gateway.access.Identity;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ShortcutSessionTest {
@@ -44,6 +47,25 @@ class ShortcutSessionTest {
 
         assertThat(early.goodbye()).isEqualTo(Problem.Code.TRY_ELSEWHERE);
         late.takeOne(ToProcess.Welcome.class);
+    }
+
+    @Test
+    void aShortcutThatCarriesNothingIsLookedAfterOnlyAFewTimesASecond() {
+        var looks = new AtomicInteger();
+        List<Grant> grants = Identity.UNRESTRICTED.grants();
+        scene.identities.put("idle", new Identity("idle", 9, Identity.FOREVER, grants, revocations -> {
+            looks.incrementAndGet();
+            return null;
+        }));
+        var idle = new ScriptedProcess(scene);
+        idle.stopProbing();
+        idle.say(new ToGateway.Hello(ToGateway.VERSION, 0, "idle", 0, List.of(), ToGateway.Hello.Role.SHORTCUT));
+        scene.runMillis(500);
+        looks.set(0);
+
+        scene.runMillis(2_000);
+
+        assertThat(looks).hasValue(5);
     }
 
     @Test

@@ -13,7 +13,7 @@ public interface Credential {
 
     Problem EXPIRED = new Problem(Problem.Code.UNAUTHENTICATED, "the token has expired");
 
-    /** Returns why it no longer counts, or null if it does. Every session asks at each tick, so this must be quick. */
+    /** Returns why it no longer counts, or null if it does. Sessions ask many times a second, so this must be quick. */
     @Nullable
     Problem withdrawal(Revocations revocations);
 

@@ -7,6 +7,7 @@ import dev.hawser.server.gateway.hub.ShareTap;
 import dev.hawser.server.gateway.lane.OpenShare;
 import dev.hawser.server.gateway.lane.Routes;
 import dev.hawser.server.gateway.safety.Capture;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -115,7 +116,13 @@ final class ShareSet {
     }
 
     List<Integer> idsOf(Predicate<OpenShare> which) {
-        return Arrays.stream(shares()).filter(which).map(OpenShare::id).toList();
+        List<Integer> ids = new ArrayList<>();
+        for (OpenShare share : shares()) {
+            if (which.test(share)) {
+                ids.add(share.id());
+            }
+        }
+        return ids;
     }
 
     int countRefused(Routes routes) {

@@ -300,7 +300,8 @@ final class FollowedGroup {
     }
 
     private void sortIntoShares(Feed feed) {
-        boolean isInOrder = feed.seals().isEmpty() && areInLogOrder(feed.entries());
+        // A store's hub mostly has only chains, which need no order.
+        Boolean isInOrder = null;
         byte[] bytes = feed.entries().array();
         for (ByteReader in = feed.entries().reader(); in.hasMore(); ) {
             int id = in.readInt();
@@ -317,6 +318,9 @@ final class FollowedGroup {
             } else if (share != null) {
                 if (!share.hasUnclosed()) {
                     unclosed.add(share);
+                }
+                if (isInOrder == null) {
+                    isInOrder = feed.seals().isEmpty() && areInLogOrder(feed.entries());
                 }
                 var entry = new Slice(bytes, start, in.position() - start);
                 if (!isInOrder || time > feed.closed().ofShare(id) || !share.tryAppend(feed.index(), time, entry)) {

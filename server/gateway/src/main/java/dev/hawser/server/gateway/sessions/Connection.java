@@ -35,6 +35,10 @@ final class Connection implements Link.Listener {
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
     private static final int LOOKS_PER_TICK = 10;
+
+    /** A store has hundreds of shortcuts that carry nothing, and all that a tick would look at has left the processor's cache. */
+    private static final int IDLE_SHORTCUT_TICKS = 8;
+
     private static final String ONLY_A_HELLO = "nothing but one hello may come before the welcome";
     private static final Problem AHEAD_OF_THE_CLUSTER = new Problem(
             Code.TRY_ELSEWHERE,
@@ -65,6 +69,8 @@ final class Connection implements Link.Listener {
 
     private int versionTold;
     private boolean onlyAsks;
+    private boolean isShortcut;
+    private int ticks;
 
     /** The newest version that the process speaks, or 0 if this session need not hear of a switch. */
     private int awaitedVersion;
@@ -355,6 +361,7 @@ final class Connection implements Link.Listener {
         versionTold = version;
         outlet.speak(version);
         awaitedVersion = hello.isSecondSession() ? 0 : hello.newestVersion();
+        isShortcut = hello.isSecondSession();
         outlet.send(new Welcome(
                 catalog.cluster(),
                 identity.owner(),
@@ -433,19 +440,31 @@ final class Connection implements Link.Listener {
             if (isSilent()) {
                 session.onSilence();
             }
-            tellOfGateways();
-            tellOfCommitLimit();
-            tellOfSwitch();
-            session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
-            session.promptForLeases(silenceMicros);
-            session.frames().tick();
-            session.askAboutBookmarks();
-            Problem lackOfRoom = session.frames().shares().lackOfRoom();
-            if (lackOfRoom != null) {
-                dismiss(lackOfRoom);
+            // A shortcut that carries a call probes with each of its process's ticks.
+            boolean isIdle = isShortcut && silenceMicros > services.routes().silence().lateProbeMicros();
+            if (!isIdle || (number + ++ticks) % IDLE_SHORTCUT_TICKS == 0) {
+                lookAfter(session, tickMicros);
             }
-            session.checkToken();
         }
+    }
+
+    private void lookAfter(Session session, long tickMicros) {
+        tellOfGateways();
+        tellOfCommitLimit();
+        tellOfSwitch();
+        session.pulseIfProbesAreHeldUp(silenceMicros <= tickMicros);
+        session.promptForLeases(silenceMicros);
+        session.frames().tick();
+        session.askAboutBookmarks();
+        Problem lackOfRoom = session.frames().shares().lackOfRoom();
+        if (lackOfRoom != null) {
+            dismiss(lackOfRoom);
+        }
+        session.checkToken();
+    }
+
+    boolean isShortcut() {
+        return isShortcut;
     }
 
     /** A live process probes far more often. A dead one must not keep others waiting for all of a long lease. */

@@ -75,6 +75,7 @@ public final class Lane {
     private final Closing closing;
     private final OldCopies oldCopies;
     private final Naps naps;
+    private boolean isAllInTouch;
 
     /** What all the lanes of a gateway have in common. Any thread may use each of these. */
     public record Shared(
@@ -380,6 +381,11 @@ public final class Lane {
         List<String> outOfTouch = services.catalog().gateways().stream()
                 .filter(gateway -> !noBetterOff.contains(gateway))
                 .toList();
+        boolean wasAllInTouch = isAllInTouch;
+        isAllInTouch = !isCutOff && outOfTouch.isEmpty();
+        if (isAllInTouch && wasAllInTouch) {
+            return;
+        }
         for (Connection connection : List.copyOf(connections.values())) {
             Session session = connection.session();
             if (session != null && isCutOff && !session.staysWhileCutOffWith(noBetterOff)) {

@@ -29,9 +29,7 @@ final class Naps {
         committedBefore += committed;
         isWorthwhile = committed * PERIOD_MICROS >= WORTHWHILE_COMMITS * tickMicros
                 && services.catalog().dataGroups().stream().allMatch(services.routes()::isPaced)
-                && connections.stream()
-                        .map(Connection::session)
-                        .noneMatch(session -> session != null && session.isShortcut());
+                && connections.stream().noneMatch(Connection::isShortcut);
     }
 
     boolean areAllowed() {

@@ -456,10 +456,6 @@ final class Session implements Caller, Fetches.Reader {
         }
     }
 
-    boolean isShortcut() {
-        return shortcut;
-    }
-
     FrameStream frames() {
         return frames;
     }
