@@ -125,6 +125,7 @@ export type ToGateway =
   | { kind: 'overloaded' }
   | { kind: 'bookmarks'; bookmarks: readonly values.SignedBookmark[] }
   | { kind: 'mayFallSilent'; micros: number }
+  | { kind: 'busy' }
   | { kind: 'confirm'; ticket: Uint8Array; order: ToGateway }
   | { kind: 'keep'; request: number; names: readonly string[] }
   | { kind: 'openFeed'; request: number; consumer: string; pattern: string; fromNow: boolean }
@@ -312,6 +313,10 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
     case 'mayFallSilent': {
       out.byte(43);
       out.varint(value.micros);
+      return out;
+    }
+    case 'busy': {
+      out.byte(44);
       return out;
     }
     case 'confirm': {

@@ -441,7 +441,8 @@ final class Connection implements Link.Listener {
                 session.onSilence();
             }
             // A shortcut that carries a call probes with each of its process's ticks.
-            boolean isIdle = isShortcut && silenceMicros > services.routes().silence().lateProbeMicros();
+            boolean isIdle =
+                    isShortcut && silenceMicros > services.routes().silence().lateProbeMicros();
             if (!isIdle || (number + ++ticks) % IDLE_SHORTCUT_TICKS == 0) {
                 lookAfter(session, tickMicros);
             }
