@@ -10,7 +10,7 @@ Reports: 61. Harm: wrong answer. State: fixed.
 
 **Fix.** A reader fetches a share's notes when it first meets a tuple key in it, and takes later ones from the commits. Both uses then throw. The fetch is made in `next()`, since `key` may be called in a transaction's body, where nothing may block.
 
-**What is left.** A deleted share has no notes to fetch, so its keys are checked only if the reader passes the commit that wrote the note. A reader that starts in the middle of a collection's earlier life, before it was emptied and given another order, is held to the present note.
+**What is left.** A deleted share's notes [come from the history](a-reordered-key-passes-where-no-note-is-left.md). A reader that starts in the middle of a collection's earlier life, before it was emptied and given another order, is held to the present note.
 
 **Cost.** One fetch for each reader and each share with tuple keys, and up to two more passes over a page's keys. Backups pay neither. This was not timed.
 

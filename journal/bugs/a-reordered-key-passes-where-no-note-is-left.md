@@ -1,8 +1,8 @@
 # A reordered key passes where there is no note
 
-Reports: none. Harm: wrong answer. State: open.
+Reports: none. Harm: wrong answer. State: partly fixed.
 
-**For users.** A key whose components were reordered is not refused in the feed of a deleted share, or in a collection to which neither an import nor a Java program since 0.6.0 has added an entry. It then names another entry.
+**For users.** A key whose components were reordered is not refused in a collection to which neither an import nor a Java program since 0.6.0 has added an entry, or in the feed of a share that was deleted before 0.7.0. It then names another entry.
 
 **Found by** a review of what 0.6.0 called fixed.
 
@@ -10,6 +10,12 @@ Reports: none. Harm: wrong answer. State: open.
 
 **Cause.** The names were never stored, or went with the share.
 
-**What was tried.** Every use without a note now counts that as read, and imports leave one. Refusing a key without a note would end the wrong answer, but would stop correct programs for good: each consumer that lags behind a deletion, and each reader of a map that TypeScript fills. For a deleted share, the cure is to keep its notes with the history for as long as its commits, which changes the history's format. Where no names were ever stored, no check can know them.
+**Fix.** Every use without a note counts that as read, and imports leave one. The record of a share's deletion now removes its notes, as ordinary changes, so the history has them for longer than any of the share's commits. A reader that needs a deleted share's note reads ahead to that record, and keeps those of the other deletions that it passes.
 
-**Test.** `NotesInFeedsTest.alsoIfTheShareIsDeletedAndTheNoteIsOlderThanTheFeed`, which is expected to fail.
+A replica of 0.6.0 records no notes, and all replicas must cut their blocks alike. So up to 256 KiB of notes do not count towards a block. Searching back for the note's own commit would have needed no change to the servers, but that commit is mostly older than the retention.
+
+**What is left, and why no fix is possible.** If no writer has given names, the cluster holds only `("A", 1, 2)`. A program that declares row and tier then sends the same bytes as one that declares tier and row, and nothing says which is right. Refusing both would stop every correct reader of a map that TypeScript or Python fills.
+
+**Cost.** No commit and no read of a living share pays. A deletion copies the share's notes, of about 60 bytes each. A Java consumer that lags behind the deletion of a share with such keys has the stores read that stretch of the history twice, and gets empty batches meanwhile.
+
+**Test.** The last four tests of `NotesInFeedsTest`. `alsoIfNoWriterHasLeftANote` is expected to fail.

@@ -8,6 +8,13 @@ from ._values import Json, Key, decode, encode
 Context = Snapshot | Transaction
 
 
+def _place_of(item: tuple[Key, Any]) -> Any:
+    """Tuples may differ in the types of their parts. The cluster has strings first, then UUIDs, and then integers."""
+    if not isinstance(key := item[0], tuple):
+        return key
+    return [(isinstance(part, int), not isinstance(part, str), part) for part in key]
+
+
 class _Collection:
     _kind: str
 
@@ -28,7 +35,7 @@ class _Collection:
         self._write(tx, op, key, json, value=json, **more)
 
     def _sorted(self, now: Snapshot) -> list[tuple[Key, Any]]:
-        return sorted(((key, decode(json)) for key, (json, _) in now._scan(self._place)), key=lambda item: item[0])
+        return sorted(((key, decode(json)) for key, (json, _) in now._scan(self._place)), key=_place_of)
 
 
 class _Keyed(_Collection):

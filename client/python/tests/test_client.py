@@ -66,6 +66,11 @@ class ClientTest(unittest.TestCase):
             with self.assertRaises((TypeError, ValueError)):
                 self.hawser.transact(lambda tx: self.slots.put(tx, ("B", 1), bad))
 
+    def test_tuples_of_several_forms_are_listed_in_the_stored_order(self) -> None:
+        keys: list[Any] = [("A",), ("A", "7"), ("A", uuid4()), ("A", -1), ("A", 7), (1, "A")]
+        self.each(len(keys), lambda tx, i: self.slots.put(tx, keys[i], i))
+        self.assertEqual(list(self.slots.items(self.hawser.snapshot())), keys)
+
     def test_mistakes(self) -> None:
         self.each(2, lambda tx, i: self.slots.put(tx, "AB"[i], {"kg": 1, "seal": "x"}))
         bodies: list[tuple[type[Exception], Callable[[Any], object]]] = [

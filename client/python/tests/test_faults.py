@@ -127,6 +127,32 @@ class FaultsTest(unittest.TestCase):
         self.proxy.cut_streams()
         self.assertRaisesRegex(Refused, "not the cluster", hawser.wait_for, lambda now: False, PATIENCE)
 
+    def test_no_commit_slips_into_another_cluster_behind_a_proxy_that_drops_tags(self) -> None:
+        self.proxy.rule = lambda request: self.without(self.proxy.pass_on(request), "hawser-request")
+        hawser = self.connect()
+        ask(OTHER_CLUSTER, "shares", share=self.share)
+        self.proxy.gateway = OTHER_CLUSTER
+        self.assertRaises(HawserError, self.put, hawser, "A", deadline=2)
+        self.assertEqual(self.slots.items(self.connect(OTHER_CLUSTER).snapshot()), {})
+
+    def test_no_new_copy_comes_from_another_cluster_if_no_gateway_has_named_its_own(self) -> None:
+        def rule(request: Request) -> Reply:
+            if "after=" in request.target:
+                return page(410, {"error": "The history is gone."})
+            return self.without(self.proxy.pass_on(request), "hawser-cluster")
+
+        self.proxy.rule = rule
+        self.put(self.direct, "A")
+        hawser = self.connect()
+        self.proxy.gateway = OTHER_CLUSTER
+        self.proxy.cut_streams()
+        with self.assertRaisesRegex(Refused, "another cluster"):
+            hawser.wait_for(lambda now: not self.slots.items(now), PATIENCE)
+
+    @staticmethod
+    def without(reply: Reply, header: str) -> Reply:
+        return reply._replace(headers={name: text for name, text in reply.headers.items() if name.lower() != header})
+
     def test_a_copy_that_lags_tells_its_age_and_no_call_returns_without_its_commit(self) -> None:
         is_lagging, backlog = threading.Event(), threading.Semaphore(0)
 

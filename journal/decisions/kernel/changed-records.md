@@ -55,6 +55,7 @@ An index still cannot tell a left-out zero from a null, which is [open](../../bu
 | Index every missing field as zero. | A lookup of 0 would find nulls, and a unique index would refuse a second null. |
 | Refuse a lookup of zero while some entry lacks the field. | It stops correct programs whose field is nullable, with no way out. |
 | Have the leader deny a write that leaves out an indexed field, and the client store it. | Each put of an added zero would carry a declaration and leave the leader's fast path. Entries from before the index would still be missed. |
+| Have a writer that leaves out a zero put a note in the share, as for keys, and index by that. | Shares that only older programs have written would still be missed. A note would outlast a change to a boxed type, and nulls would then be found as zero. Each such put would pay for the check. |
 | Let an index name what a missing field means. | It is the only complete one, but is an option that the operator must know to give. It changes the directory, its commands and the backups' format, and a patch that creates an object would need a look at the old one. It was not built. |
 
 ## An update that the constructor rejects

@@ -35,13 +35,13 @@ These were seen once or only read, and none has been isolated. Some may have gon
 
 ### Possible losses and wrong answers
 
-- A converter that returns a cached instance shares one origin among reads in `ReadRecords`, and could misplace unknown fields.
-- Python takes a tuple key with other types of parts, and `Map.items` then raises for the whole map. Its `{"$record": {"a": 1}}` comes back as `{"a": 1}`.
-- In TypeScript, adding 0.2 to the decimal 0.10 through the shape `'number'` stores 0.30000000000000004, as in 0.6.0.
-- A watch that began before the switch to version 12 knows no cluster for up to 120 s, so a restore in that time could take its view backwards. So could a restore behind a proxy that drops `Hawser-Request`.
+- A converter that returns a cached instance shares one origin among reads in `ReadRecords`, and could misplace unknown fields. **Real, and [fixed](../../bugs/a-converters-constant-carries-unknown-fields.md).**
+- Python takes a tuple key with other types of parts, and `Map.items` then raises for the whole map. Its `{"$record": {"a": 1}}` comes back as `{"a": 1}`. **The first was real, and is [fixed](../../bugs/python-cannot-list-tuples-of-two-forms.md).** The second is no bug, as both spell one stored record, and `$record` stays where it is needed.
+- In TypeScript, adding 0.2 to the decimal 0.10 through the shape `'number'` stores 0.30000000000000004, as in 0.6.0. **Real, and [fixed](../../bugs/typescript-adds-to-a-decimal-in-binary.md).**
+- A watch that began before the switch to version 12 knows no cluster for up to 120 s, so a restore in that time could take its view backwards. So could a restore behind a proxy that drops `Hawser-Request`. **Real in part, and [fixed](../../bugs/python-slips-into-a-cluster-that-was-not-named.md).**
 - An import with more shares than a batch writes its last notes in several commits, and a restore may fall between them.
 - `COPY (select row_to_json(t) …) TO` doubles backslashes, and the file is still valid JSON. PostgreSQL's `9.999999999999999e+22` makes a column of floats text.
-- TypeScript of 0.5.0 reorders overlapping writes of one entry.
+- TypeScript of 0.5.0 reorders overlapping writes of one entry. Not tried: that order is kept by the client, so only its upgrade can help.
 
 ### Servers
 

@@ -76,6 +76,7 @@ export class ComputedUpdate {
   #run(object: Uint8Array | undefined, layout?: Layout): ReturnType<Program['run']> {
     const stored = readFields(object);
     if (!object || (stored.size === 1 && stored.has(PLAIN_FIELD))) return undefined;
+    const inDecimal = layout !== undefined && this.#widenedIn(object).length > 0;
     return this.program.run((name): Quantity | null => {
       const value = stored.get(name);
       if (!value || value[0] === Tag.null) {
@@ -85,7 +86,7 @@ export class ComputedUpdate {
       }
       const read = decodeValue(value, layoutOfField(layout, name), name);
       return Object.is(read, -0) ? -0 : toQuantity(read);
-    });
+    }, inDecimal);
   }
 
   #atLeader(object: Uint8Array | undefined): Uint8Array | 'falseGuard' | 'error' {

@@ -1,5 +1,6 @@
 import { narrowed } from '../kernel/writer.js';
 import { formatDecimal, parseDecimal } from '../values/decimal-text.js';
+import { decimalOf } from '../values/numbers.js';
 import { Decimal, Duration, Instant, INSTANT_SECONDS, revived } from '../values/types.js';
 import { isA } from '../values/values.js';
 import type { Operator, Relation } from './expression.js';
@@ -90,7 +91,13 @@ const alike = (a: Quantity, b: Quantity) => [widened(a, kindOf(b)), widened(b, k
 const unitsAt = (scale: number, value: Exact) => value.units * 10n ** BigInt(scale - value.scale);
 const show = (value: Quantity | null) => String(value === null ? null : fromQuantity(value));
 
-export function apply(operator: Operator, left: Quantity | null, right: Quantity | null): Quantity | null {
+/** In decimal, doubles count as the digits that they are printed with, and the result is the double nearest to the exact one. */
+export function apply(
+  operator: Operator,
+  left: Quantity | null,
+  right: Quantity | null,
+  inDecimal = false,
+): Quantity | null {
   const describe = () => `${show(left)} ${operator} ${show(right)}`;
   const chooses = operator === 'max' || operator === 'min' || operator === 'orElse';
   if (left === null || right === null) {
@@ -105,7 +112,10 @@ export function apply(operator: Operator, left: Quantity | null, right: Quantity
     // An integer that no double can hold stays as it is.
     return compare(chosen, wide) === 0 ? wide : chosen;
   }
-  const result = calculate(operator, a, b);
+  const result =
+    inDecimal && typeof a === 'number' && typeof b === 'number'
+      ? Number((fromQuantity(calculate(operator, parse(decimalOf(a))!, parse(decimalOf(b))!)) as Decimal).text)
+      : calculate(operator, a, b);
   if (!fits(result)) throw new RangeError(`${describe()} overflows`);
   return result;
 }

@@ -98,7 +98,7 @@ export class Program {
   }
 
   /** Evaluates it, given each field's value before. There is no result if a comparison is false. */
-  run(input: (name: Key) => Quantity | null): Result | undefined {
+  run(input: (name: Key) => Quantity | null, inDecimal = false): Result | undefined {
     const result: Result = { written: new Map(), returned: new Map() };
     const stack: (Quantity | null)[] = [];
     const popTwo = () => stack.splice(-2) as [Quantity | null, Quantity | null];
@@ -125,7 +125,7 @@ export class Program {
           if (!holds(instruction.op, ...popTwo())) return undefined;
           break;
         default:
-          stack.push(apply(instruction.op, ...popTwo()));
+          stack.push(apply(instruction.op, ...popTwo(), inDecimal));
       }
     }
     return result;

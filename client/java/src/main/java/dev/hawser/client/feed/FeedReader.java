@@ -56,8 +56,8 @@ public final class FeedReader implements Feed {
 
     FeedReader(Feeds feeds, ToProcess.Consumers opened) {
         this.feeds = feeds;
-        keyNotes = new KeyNotes(feeds);
         consumer = opened.consumers().get(0);
+        keyNotes = new KeyNotes(feeds, consumer.pattern());
         positions = new Positions(opened.history());
         presentAtOpening = opened.time();
         delivered = consumer.position();
@@ -92,8 +92,8 @@ public final class FeedReader implements Feed {
             if (unfinished == null) {
                 keyNotes.forgetIfFull();
             }
-            if (reply instanceof ToProcess.FeedPage found) {
-                keyNotes.fetchFor(found.page());
+            if (reply instanceof ToProcess.FeedPage found && !keyNotes.fetchFor(found.page(), received, untilMicros)) {
+                return new FeedBatch(List.of(), position(), wasCaughtUp);
             }
             FeedBatch all = take(reply);
             var batch = new FeedBatch(

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.Feed;
 import dev.hawser.FeedBatch;
 import dev.hawser.FeedChange;
+import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
 import dev.hawser.MappingException;
+import dev.hawser.Share;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -106,7 +110,6 @@ class NotesInFeedsTest extends TwoProcesses {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/a-reordered-key-passes-where-no-note-is-left.md")
     void alsoIfTheShareIsDeletedAndTheNoteIsOlderThanTheFeed() throws Exception {
         us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "X"));
         Feed feed = us.createFeed("behind", yard.name(), Feed.Start.NOW);
@@ -114,6 +117,68 @@ class NotesInFeedsTest extends TwoProcesses {
         us.delete(yard.name(), us.locate(yard.name()).id());
 
         assertOnlyASlot(nextChangeIn(feed));
+    }
+
+    @Test
+    void andIfManySuchDeletionsLieFarAheadAmongOthers() throws Exception {
+        var random = new Random(1);
+        String prefix = yard.name() + "/";
+        List<Share> shares = new ArrayList<>(
+                us.create(IntStream.range(0, 12).mapToObj(i -> prefix + i).toList()));
+        us.run(tx -> shares.forEach(
+                share -> share.map("slots", Slot.class, String.class).put(tx, SLOT, "X")));
+        Feed feed = us.createFeed("far-behind", prefix + "*", Feed.Start.NOW).only("slots");
+        int puts = 0;
+        while (shares.size() > 1) {
+            Share share = shares.get(random.nextInt(shares.size()));
+            if (random.nextInt(4) == 0) {
+                us.delete(share.name(), us.locate(share.name()).id());
+                shares.remove(share);
+            } else {
+                String filling = puts++ + "Y".repeat(random.nextInt(100_000));
+                us.run(tx -> share.map("slots", Slot.class, String.class).put(tx, SLOT, filling));
+            }
+        }
+
+        List<FeedChange> changes = new ArrayList<>();
+        while (changes.size() < puts) {
+            changes.addAll(changesIn(feed));
+        }
+        assertThat(changes).hasSize(puts).allSatisfy(NotesInFeedsTest::assertOnlyASlot);
+    }
+
+    @Test
+    void andIfItsNotesFillSeveralPagesOrOneWentEarlier() throws Exception {
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "X"));
+        us.run(tx -> yard.set("taken", Slot.class).add(tx, SLOT));
+        Feed feed = us.createFeed("unnoted", yard.name(), Feed.Start.NOW);
+        us.run(tx -> yard.set("taken", Slot.class).remove(tx, SLOT));
+        us.run(tx -> yard.map("$keys", String.class).discard(tx, "taken/set/SII"));
+        for (int i = 0; i < 20; i++) {
+            String name = "other" + i;
+            us.run(tx -> yard.map("$keys", String.class).put(tx, name, "n".repeat(100_000)));
+        }
+        us.run(tx -> yard.map("slots", Slot.class, String.class).put(tx, SLOT, "Y"));
+        us.delete(yard.name(), us.locate(yard.name()).id());
+
+        List<FeedCommit> commits = new ArrayList<>();
+        while (commits.stream().allMatch(commit -> commit.deletedShares().isEmpty())) {
+            commits.addAll(feed.next().commits());
+        }
+        assertThat(commits.get(commits.size() - 1).changes()).isEmpty();
+        assertThat(commits).flatMap(FeedCommit::changes).hasSize(2).allSatisfy(NotesInFeedsTest::assertOnlyASlot);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-reordered-key-passes-where-no-note-is-left.md")
+    void alsoIfNoWriterHasLeftANote() throws Exception {
+        var slots = yard.map("slots", Slot.class, String.class);
+        us.run(tx -> slots.put(tx, SLOT, "X"));
+        us.run(tx -> yard.map("$keys", String.class).discard(tx, "slots/map/SII"));
+
+        assertThatThrownBy(() ->
+                        yard.map("slots", Reordered.class, String.class).get(us.snapshot(), new Reordered("A", 1, 2)))
+                .isInstanceOf(MappingException.class);
     }
 
     private static void assertOnlyASlot(FeedChange change) {

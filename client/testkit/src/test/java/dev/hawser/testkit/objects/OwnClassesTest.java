@@ -7,6 +7,7 @@ import dev.hawser.AbortReason;
 import dev.hawser.Converters;
 import dev.hawser.DroppedFields;
 import dev.hawser.MappingException;
+import dev.hawser.Records;
 import dev.hawser.SharedMap;
 import dev.hawser.Update;
 import java.math.BigDecimal;
@@ -57,6 +58,43 @@ class OwnClassesTest extends TwoProcesses {
         assertThat(boxes.index(Box::seal).find(us.snapshot(), new Seal("S2"))).isEmpty();
         assertThat(boxes.index(Box::fee).find(us.snapshot(), new Fee(BigDecimal.valueOf(5))))
                 .containsOnlyKeys("a");
+    }
+
+    record StoredGrade(int level) {}
+
+    /** Its lowest is a constant. */
+    static final class Grade {
+        static final Grade LOWEST = new Grade(0);
+
+        final int level;
+
+        Grade(int level) {
+            this.level = level;
+        }
+    }
+
+    @Test
+    void anInstanceThatAConverterGivesAgainCarriesNoUnknownFields() throws Exception {
+        record Signed(int level, @Nullable String by) {}
+        Converters.register(
+                Grade.class,
+                StoredGrade.class,
+                grade -> new StoredGrade(grade.level),
+                stored -> stored.level() == 0 ? Grade.LOWEST : new Grade(stored.level()));
+        var signed = yard.map("grades", Signed.class);
+        var grades = yard.map("grades", Grade.class);
+        us.run(tx -> {
+            signed.put(tx, "lowest", new Signed(0, "Ada"));
+            signed.put(tx, "high", new Signed(5, "Bo"));
+            signed.put(tx, "unsigned", new Signed(0, null));
+        });
+
+        assertThatThrownBy(() -> grades.get(us.snapshot(), "lowest")).hasMessageContaining("a new instance");
+        Grade high = grades.require(us.snapshot(), "high");
+        assertThatThrownBy(() -> Records.with(high, "level", 0)).hasMessageContaining("a new instance");
+        us.run(tx -> grades.put(tx, "copy", grades.require(tx, "unsigned")));
+
+        assertThat(signed.get(us.snapshot(), "copy")).isEqualTo(new Signed(0, null));
     }
 
     @Test

@@ -7,12 +7,16 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.ChangeCursor;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.objects.Workpiece;
+import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.server.peers.Author;
 import dev.hawser.server.shares.ChangeQueue;
+import dev.hawser.server.shares.ObjectTable;
 import dev.hawser.server.shares.ShareView;
 import dev.hawser.server.store.log.CommitCursor;
 import java.util.ArrayDeque;
@@ -31,6 +35,11 @@ public final class Recorder implements ChangeQueue.Observer {
 
     private static final int PART_BITS = 20;
 
+    /** So much of deleted shares' notes does not count towards a block, which a replica that records no notes thus cuts alike. */
+    private static final int MAX_UNCOUNTED_BYTES = 256 << 10;
+
+    private static final KeyRange KEY_NOTES =
+            CollectionKey.of(CollectionKey.KEY_NOTES, CollectionKind.STRING_MAP).range();
     private static final TxId NO_ID = new TxId(0, 0, 0);
     private static final Slice NO_AUTHOR = encode(Author.UNKNOWN);
 
@@ -60,6 +69,7 @@ public final class Recorder implements ChangeQueue.Observer {
     private HistoryPosition lowest = HistoryPosition.END;
     private HistoryPosition highest = HistoryPosition.START;
     private int blocksInBatch;
+    private int uncountedBytes;
     private long settledBefore;
     private long index;
     private long sequence;
@@ -153,10 +163,20 @@ public final class Recorder implements ChangeQueue.Observer {
         }
     }
 
-    public void onShareDeleted(int share, long time) {
+    /** The share's notes on keys go into the record, since a reader of its earlier commits can fetch them no longer. */
+    public void onShareDeleted(int share, ObjectTable objects, long time) {
         if (sink != null) {
             beginCommit(time, NO_ID, NO_AUTHOR);
             beginRecord();
+            for (ObjectTable.Walk note = objects.scan(KEY_NOTES); note.next(); ) {
+                int start = out.size();
+                HistoryRecord.addChange(out, share, new Change.Delete(note.key()), note.value());
+                uncountedBytes += out.size() - start;
+                if (uncountedBytes > MAX_UNCOUNTED_BYTES) {
+                    uncountedBytes = MAX_UNCOUNTED_BYTES;
+                    beginRecord();
+                }
+            }
             HistoryRecord.addChange(out, share, new Change.Delete(Key.EMPTY), null);
         }
     }
@@ -185,7 +205,7 @@ public final class Recorder implements ChangeQueue.Observer {
             position = new HistoryPosition(position.time(), position.id(), position.part() + 1);
         }
         if (recordStart < 0) {
-            if (out.size() >= BLOCK_BYTES) {
+            if (out.size() - uncountedBytes >= BLOCK_BYTES) {
                 cut((index << PART_BITS) + blocksInBatch++, 0, 0);
             }
             recordStart = out.size();
@@ -213,6 +233,7 @@ public final class Recorder implements ChangeQueue.Observer {
         var summary = new Summary(
                 sequence, through, startTime, settled, expectedGroups, timeOfDayMicros, lowest, highest, names);
         Objects.requireNonNull(sink).add(new Block(summary, Slice.of(out.takeArray())));
+        uncountedBytes = 0;
         sequence = through;
         startTime = summary.endTime();
         lowest = HistoryPosition.END;

@@ -12,6 +12,7 @@ import dev.hawser.server.peers.AttemptId;
 import dev.hawser.server.peers.ClosedTimes;
 import dev.hawser.server.peers.Seal;
 import dev.hawser.server.peers.Vote;
+import dev.hawser.server.shares.ShareObjects;
 import dev.hawser.server.store.log.Batch;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.log.CommitCursor;
@@ -227,9 +228,9 @@ public final class Applier {
     /** It comes last in the batch, so a leader that then finds the share ended knows that it has been dropped. */
     private void dropIfEnded(int share) {
         if (state.hasEnded(share)) {
-
-            if (state.shares().remove(share) != null) {
-                state.recorder().onShareDeleted(share, state.last + 1);
+            ShareObjects dropped = state.shares().remove(share);
+            if (dropped != null) {
+                state.recorder().onShareDeleted(share, dropped.objects(), state.last + 1);
             }
             state.moves.forget(share);
             LogEntry.endAt(++state.last).write(feed.writeVarint(share));
