@@ -1,9 +1,15 @@
 package dev.hawser.net;
 
 import dev.hawser.net.channel.Sockets;
+import io.netty.channel.Channel;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadEventLoop;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -30,7 +36,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     private static final long REST_AFTER_TAKEOVER_NANOS = 5_000_000_000L;
 
     /** A turn's body and an attempt that is ready wait for no more frames than this. */
-    private static final int SOCKETS_PER_PASS = 8;
+    private static final int SOCKETS_PER_PASS = 4;
 
     private static final int MOST_OFFERED = 16;
     private static final long REST_AFTER_CROWD_NANOS = 10_000_000;
@@ -41,7 +47,8 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
 
     private final ThreadFactory standIns;
     private final Executor pool;
-    private final Queue<WorkerPool.Task> offered = new ConcurrentLinkedQueue<>();
+    private final @Nullable CrowdedSockets crowd;
+    private final Deque<WorkerPool.Task> offered = new ConcurrentLinkedDeque<>();
     private final AtomicInteger offeredCount = new AtomicInteger();
     private final AtomicReference<@Nullable Thread> driver = new AtomicReference<>();
 
@@ -78,9 +85,25 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             Consumer<Throwable> onFailure,
             Runnable beforeTask,
             Runnable afterPass) {
-        super(threads, Sockets.ioHandlers(SOCKETS_PER_PASS), onFailure, beforeTask, afterPass);
+        super(threads, LendingEventLoop::socketsOf, onFailure, beforeTask, afterPass);
         this.standIns = standIns;
         this.pool = pool;
+        crowd = ioHandler() instanceof CrowdedSockets sockets ? sockets : null;
+    }
+
+    private static IoHandler socketsOf(ThreadAwareExecutor loop) {
+        IoHandlerFactory handlers = Sockets.ioHandlers(SOCKETS_PER_PASS);
+        IoHandler all = handlers.newHandler(loop);
+        return all instanceof EpollIoHandler
+                ? new CrowdedSockets(all, handlers.newHandler(loop), SOCKETS_PER_PASS, System::nanoTime)
+                : all;
+    }
+
+    @Override
+    public void setUrgent(Channel channel, boolean isUrgent) {
+        if (crowd != null) {
+            crowd.setUrgent((IoHandle) channel.unsafe(), isUrgent);
+        }
     }
 
     @Override
@@ -93,11 +116,15 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             passOnOffered();
             return false;
         }
-        offered.add(new WorkerPool.Task(task));
+        if (crowd != null && inEventLoop() && crowd.isReadingUrgent()) {
+            offered.addFirst(new WorkerPool.Task(task));
+        } else {
+            offered.add(new WorkerPool.Task(task));
+        }
         offeredCount.incrementAndGet();
         if (hasEnded) {
             passOnOffered();
-        } else {
+        } else if (crowd == null || !crowd.isNapping()) {
             wakeup(false);
         }
         return true;
@@ -278,7 +305,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
             if (inEventLoop()) {
                 drive();
             } else if (leftNanos > 0) {
-                LockSupport.parkNanos(this, isLent ? leftNanos : PATIENCE_NANOS);
+                LockSupport.parkNanos(this, isLent ? leftNanos : lookGapNanos());
             } else if (isLent && !isWantedBack && driver.compareAndSet(null, Thread.currentThread())) {
                 drive();
             } else {
@@ -289,6 +316,11 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
                 isWatched = true;
             }
         }
+    }
+
+    /** A crowded loop lends all the time, and the stand-in would wake half as often as the loop itself. */
+    private long lookGapNanos() {
+        return crowd != null && crowd.isCrowded() ? 3 * PATIENCE_NANOS : PATIENCE_NANOS;
     }
 
     private void drive() {

@@ -43,6 +43,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private Object holder = "nobody yet";
     private long reportedBytes;
     private boolean reading = true;
+    private boolean urgent;
     private boolean congested;
     private boolean closed;
 
@@ -74,6 +75,7 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
             if (channel.parent() == null) {
                 Sockets.spareAcks(channel, RESEND_MICROS);
             }
+            setUrgent(urgent);
             outbox.sendTo(channel);
         }
     }
@@ -128,6 +130,14 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         this.reading = reading;
         if (channel != null) {
             channel.config().setAutoRead(reading);
+        }
+    }
+
+    @Override
+    public void setUrgent(boolean urgent) {
+        this.urgent = urgent;
+        if (channel != null && loop.eventLoop() instanceof Lender shared) {
+            shared.setUrgent(channel, urgent);
         }
     }
 

@@ -205,7 +205,7 @@ class LendingEventLoopTest {
             }
         }
 
-        // Eight sockets in each pass would take eight passes.
+        // A few sockets in each pass would take eight passes or more.
         assertThat(passes.get()).isLessThan(5);
     }
 

@@ -54,6 +54,7 @@ public final class Connection {
     private @Nullable Session former;
     private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
+    private int turnsAwaited;
     private volatile long cluster;
     private volatile int version;
     private volatile boolean hasOverloadToReport;
@@ -134,6 +135,14 @@ public final class Connection {
     public void onCallEnded() {
         if (chooser != null) {
             chooser.onCallEnded();
+        }
+    }
+
+    /** Hears that a call has asked for a turn, or has ceased to await or hold it. Others may queue behind it meanwhile. */
+    public void onTurn(boolean isAwaited) {
+        turnsAwaited += isAwaited ? 1 : -1;
+        if (session != null) {
+            session.setUrgent(turnsAwaited > 0);
         }
     }
 
@@ -534,6 +543,7 @@ public final class Connection {
         onSwitched(welcome.version());
         addresses().onWelcomed();
         failures.onWelcomed();
+        from.setUrgent(turnsAwaited > 0);
         probes.onWelcome();
         onGateways(from, welcome.gateways());
         probe();

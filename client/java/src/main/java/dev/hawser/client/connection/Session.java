@@ -94,6 +94,10 @@ final class Session implements Link.Listener {
         return link.isCongested();
     }
 
+    void setUrgent(boolean urgent) {
+        link.setUrgent(urgent);
+    }
+
     void send(byte[] message) {
         outbox.add(message);
     }

@@ -22,6 +22,9 @@ public interface Link {
     /** Stops or resumes reading, which pushes back on the other end. Messages already read may still arrive. */
     void setReading(boolean reading);
 
+    /** Says whether a queue of callers waits for what it brings. A loop that many links share reads the others later, and together. */
+    default void setUrgent(boolean urgent) {}
+
     /** Sends what it can without waiting, and closes. The listener hears nothing more. */
     void close();
 

@@ -24,6 +24,9 @@ final class Pacer {
 
     private static final long NEVER_NANOS = TimeUnit.DAYS.toNanos(365);
 
+    /** Waking costs more than starting a call does. What is started late for this reason is late in the latencies too. */
+    private static final long LEAST_WAKE_GAP_NANOS = 1_000_000;
+
     /** The times are counted from the start of the run. */
     private record Due(long nanos, LongSupplier gapNanos, SplittableRandom random, Task task) {}
 
@@ -62,13 +65,16 @@ final class Pacer {
     }
 
     private void run(Timetable timetable) {
-
-        for (Due due = agenda.poll();
-                due != null && timetable.await(timetable.startNanos() + due.nanos);
-                due = agenda.poll()) {
+        long nextWakeNanos = timetable.startNanos();
+        for (Due due = agenda.poll(); due != null; due = agenda.poll()) {
             long dueNanos = timetable.startNanos() + due.nanos;
-
-            if (timetable.measures(dueNanos)) {
+            if (dueNanos > System.nanoTime()) {
+                timetable.await(Math.max(dueNanos, nextWakeNanos));
+                nextWakeNanos = System.nanoTime() + LEAST_WAKE_GAP_NANOS;
+            }
+            if (dueNanos >= timetable.endNanos()) {
+                break;
+            } else if (timetable.measures(dueNanos)) {
                 measurements.generatorLateness.recordNanos(System.nanoTime() - dueNanos);
             }
             due.task.run(due.random.split(), dueNanos);
