@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a run writes, as the {@link WriteOrder} needs it: entries, and the fields that updates name, each with a mode. */
 public final class WriteMarks {
-    public static final WriteMarks NONE = new WriteMarks();
+    public static final WriteMarks NONE = new WriteMarks().sealed();
+
+    private static final Mode[] MODES = Mode.values();
 
     /** An entry, or one of its fields. It goes by the share's name, since the id of one that is not open may be unknown. */
     public record Name(String share, Key key, @Nullable Key field) {
@@ -66,8 +68,51 @@ public final class WriteMarks {
     /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
     boolean isBlind = true;
 
+    // The modes again, as the loop reads them. A map that another core has made would cost it five waits for memory for each mark.
+    private Name[] sealedNames = {};
+    private long[] hashesAndModes = {};
+
+    /** Ends the adding of marks. */
+    public WriteMarks sealed() {
+        sealedNames = new Name[modes.size()];
+        hashesAndModes = new long[modes.size()];
+        int index = 0;
+        for (Map.Entry<Name, Mode> mark : modes.entrySet()) {
+            sealedNames[index] = mark.getKey();
+            hashesAndModes[index++] = (long) mark.getKey().hashCode() << Integer.SIZE | mark.getValue().ordinal();
+        }
+        return this;
+    }
+
+    int count() {
+        return sealedNames.length;
+    }
+
+    Name nameAt(int index) {
+        return sealedNames[index];
+    }
+
+    int hashAt(int index) {
+        return (int) (hashesAndModes[index] >> Integer.SIZE);
+    }
+
+    Mode modeAt(int index) {
+        return MODES[(int) hashesAndModes[index]];
+    }
+
+    /** Returns an object that taking seats will read, of which there are two. */
+    public Object toPrefetch(int which) {
+        return which == 0 ? sealedNames : hashesAndModes;
+    }
+
+    boolean isSameAs(WriteMarks other) {
+        return count() == other.count()
+                && isBlind == other.isBlind
+                && (isEmpty() || (modes.equals(other.modes) && ways.equals(other.ways)));
+    }
+
     public boolean isEmpty() {
-        return modes.isEmpty();
+        return count() == 0;
     }
 
     public boolean isBlind() {
@@ -118,7 +163,7 @@ public final class WriteMarks {
         more.ways = ways;
         more.isBlind = false;
         more.mark(entry, Mode.CHECKS);
-        return more;
+        return more.sealed();
     }
 
     WriteMarks without(Set<Name> entries) {
@@ -127,7 +172,7 @@ public final class WriteMarks {
         rest.ways = ways;
         rest.isBlind = isBlind;
         rest.modes.keySet().removeIf(name -> entries.contains(name.entry()));
-        return rest;
+        return rest.sealed();
     }
 
     /**
@@ -154,7 +199,7 @@ public final class WriteMarks {
                 kept.modes.put(name, stillCommutes ? Mode.COMMUTES : mode);
             }
         });
-        return kept;
+        return kept.sealed();
     }
 
     private static Set<Key> keysWithConditions(Part part) {

@@ -56,7 +56,7 @@ public final class WriteOrder<T> {
 
     private final Predicate<T> mayBeLink;
     private final Consumer<T> onFollowed;
-    private final Map<Name, Line> lines = new HashMap<>();
+    private final Map<Line, Line> lines = new HashMap<>();
 
     /** The lines that have been left empty, and that an earlier call may still join. */
     private final ArrayDeque<Line> remembered = new ArrayDeque<>();
@@ -80,7 +80,7 @@ public final class WriteOrder<T> {
     }
 
     public boolean hasWriterOf(Name name) {
-        Line line = lines.get(name);
+        Line line = lines.get(new Line(name, name.hashCode()));
         return line != null && !line.isEmpty();
     }
 
@@ -105,7 +105,7 @@ public final class WriteOrder<T> {
         if (!line.isEmpty() || line.rememberedFor != 0) {
             return;
         } else if (line.lastSent <= lastSettled.number + 1) {
-            lines.remove(line.name);
+            lines.remove(line);
         } else {
             line.rememberedFor = line.lastSent - 1;
             remembered.addLast(line);
@@ -224,7 +224,7 @@ public final class WriteOrder<T> {
         public boolean isOvertaken() {
             boolean isOvertaken = false;
             for (Seat seat : seats) {
-                isOvertaken |= joinedLate.contains(seat.line.name) || (seat.isPassed() && !seat.hasBeenLink);
+                isOvertaken |= (!joinedLate.isEmpty() && joinedLate.contains(seat.line.name)) || (seat.isPassed() && !seat.hasBeenLink);
             }
             return isOvertaken && mayBeOvertaken;
         }
@@ -253,7 +253,7 @@ public final class WriteOrder<T> {
         }
 
         private void sit(WriteMarks next) {
-            if (next.isBlind == marks.isBlind && next.modes.equals(marks.modes) && next.ways.equals(marks.ways)) {
+            if (next.isSameAs(marks)) {
                 return;
             }
             List<Seat> former = seats;
@@ -261,12 +261,14 @@ public final class WriteOrder<T> {
                 seat.line.remove(seat);
             }
             marks = next;
-            seats = next.isEmpty() ? List.of() : new ArrayList<>(next.modes.size());
-            next.modes.forEach((name, mode) -> {
-                var seat = new Seat(this, lines.computeIfAbsent(name, Line::new), mode, next);
+            seats = next.isEmpty() ? List.of() : new ArrayList<>(next.count());
+            for (int i = 0; i < next.count(); i++) {
+                var fresh = new Line(next.nameAt(i), next.hashAt(i));
+                Line known = lines.putIfAbsent(fresh, fresh);
+                var seat = new Seat(this, known == null ? fresh : known, next.modeAt(i), next);
                 seats.add(seat);
                 seat.line.add(seat);
-            });
+            }
             for (Seat seat : former) {
                 dropIfEmpty(seat.line);
             }
@@ -330,8 +332,10 @@ public final class WriteOrder<T> {
         }
     }
 
+    /** It equals any line of its name, and keeps the hash, so that the name need not be read. */
     private final class Line {
         final Name name;
+        final int hash;
 
         /** Nearly every entry has only one writer at a time, and then gets no crowd. */
         @Nullable
@@ -351,8 +355,19 @@ public final class WriteOrder<T> {
         /** The last call for whose sake it is among the {@link #remembered}, or 0. */
         long rememberedFor;
 
-        Line(Name name) {
+        Line(Name name, int hash) {
             this.name = name;
+            this.hash = hash;
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof WriteOrder<?>.Line line && name.equals(line.name);
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
         }
 
         boolean isEmpty() {

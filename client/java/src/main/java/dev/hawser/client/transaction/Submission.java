@@ -131,6 +131,9 @@ final class Submission {
                 }
             }
         }
+        if (isOrdered) {
+            marks.sealed();
+        }
         attempt = new Attempt(id, number, rank, draft.snapshotTime(), acknowledgement, parts, 0);
         // The list of groups is counted always, so that what fits does not depend on whether a share has moved.
         int items = attempt.itemCount() + shares.size();
