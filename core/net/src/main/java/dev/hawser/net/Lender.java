@@ -10,6 +10,9 @@ interface Lender {
     /** Hears, on its lent thread, that the task is about to block. */
     void onBlocking();
 
+    /** Tells whether so many busy links share the loop that it {@linkplain CrowdedSockets naps}. */
+    boolean isCrowded();
+
     /** See {@link dev.hawser.kernel.runtime.Link#setUrgent}. What an urgent message sets off is run first. */
     void setUrgent(Channel channel, boolean isUrgent);
 }

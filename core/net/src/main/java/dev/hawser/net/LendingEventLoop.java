@@ -100,6 +100,11 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     }
 
     @Override
+    public boolean isCrowded() {
+        return crowd != null && crowd.isCrowded();
+    }
+
+    @Override
     public void setUrgent(Channel channel, boolean isUrgent) {
         if (crowd != null) {
             crowd.setUrgent((IoHandle) channel.unsafe(), isUrgent);
@@ -320,7 +325,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
 
     /** A crowded loop lends all the time, and the stand-in would wake half as often as the loop itself. */
     private long lookGapNanos() {
-        return crowd != null && crowd.isCrowded() ? 3 * PATIENCE_NANOS : PATIENCE_NANOS;
+        return isCrowded() ? 3 * PATIENCE_NANOS : PATIENCE_NANOS;
     }
 
     private void drive() {

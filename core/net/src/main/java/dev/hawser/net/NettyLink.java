@@ -35,6 +35,9 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
      */
     private static final int RESEND_MICROS = 44_000;
 
+    /** A timer waits for the end of a nap, so this comes to two naps. */
+    private static final int GATHER_MICROS = 3_000;
+
     private final NettyLoop loop;
     private final Outbox outbox;
     private @Nullable Listener listener;
@@ -43,13 +46,15 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
     private Object holder = "nobody yet";
     private long reportedBytes;
     private boolean reading = true;
+    private long flushesAtMicros;
+    private boolean isGathering;
     private boolean urgent;
     private boolean congested;
     private boolean closed;
 
     public NettyLink(NettyLoop loop, Framing framing) {
         this.loop = loop;
-        this.outbox = new Outbox(loop::executeFlush, framing, this::afterFlush);
+        this.outbox = new Outbox(this::postFlush, framing, this::afterFlush);
     }
 
     /** Names the listener, before the first message is read. */
@@ -86,6 +91,9 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
             return;
         }
         outbox.add(0, message);
+        if (urgent && isGathering) {
+            outbox.flush();
+        }
         congested |= outbox.queuedBytes() > CONGESTED_ABOVE_BYTES;
         if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
             breakOff("the other end does not read what is sent");
@@ -138,7 +146,28 @@ public final class NettyLink extends ChannelInboundHandlerAdapter implements Lin
         this.urgent = urgent;
         if (channel != null && loop.eventLoop() instanceof Lender shared) {
             shared.setUrgent(channel, urgent);
+            if (urgent && isGathering) {
+                outbox.flush();
+            }
         }
+    }
+
+    /** On a crowded loop, a link that has just written gathers what follows for a moment, and saves a packet for each such message. */
+    private void postFlush(Runnable flush) {
+        if (loop.eventLoop() instanceof Lender shared && shared.isCrowded() && !urgent) {
+            long nowMicros = loop.nowMicros();
+            flushesAtMicros = Math.max(nowMicros, flushesAtMicros + GATHER_MICROS);
+            if (flushesAtMicros > nowMicros) {
+                isGathering = true;
+                loop.schedule(flushesAtMicros - nowMicros, () -> {
+                    isGathering = false;
+                    flushesAtMicros = loop.nowMicros();
+                    flush.run();
+                });
+                return;
+            }
+        }
+        loop.executeFlush(flush);
     }
 
     @Override
