@@ -8,13 +8,17 @@ import dev.hawser.NoSuchShareException;
 import dev.hawser.Share;
 import dev.hawser.Snapshot;
 import dev.hawser.UnavailableException;
+import dev.hawser.client.copy.Contents;
+import dev.hawser.client.view.View;
 import dev.hawser.kernel.commit.Attempt;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +47,33 @@ class ViewsTest extends ClientStory {
 
         assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
         assertThat(read(client.snapshot(), "yard", "other")).isEqualTo("absent");
+    }
+
+    @Test
+    void aNetChangeRewritesNoPageAndIsTakenWholeOrNotAtAll() {
+        gateway.send(section(YARD, Section.Kind.NET_CHANGE, put("slot", "lost")));
+        reconnect();
+        gateway.send(entry(YARD, 101, MOVE, put("first", "x")), end(101));
+        Contents.Sighting inTail = Objects.requireNonNull(yardsContents().sight(Key.of("slot")));
+
+        gateway.send(section(YARD, Section.Kind.NET_CHANGE, put("other", "new")), end(102));
+
+        assertThat(yardsContents().stillHas(inTail)).isTrue();
+        assertThat(read(client.snapshot(), "yard", "other")).isEqualTo("new");
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
+    }
+
+    private Contents yardsContents() {
+        return ((View) client.snapshot()).reader("yard").contents();
+    }
+
+    @Test
+    void aNetChangeBeginsAndEndsADoubt() {
+        gateway.send(section(YARD, Section.Kind.NET_CHANGE, doubt(MOVE, "slot")), end(101));
+        assertThatThrownBy(() -> read(client.snapshot(), "yard", "slot")).isInstanceOf(InDoubtException.class);
+
+        gateway.send(section(YARD, Section.Kind.NET_CHANGE, settle(MOVE)), end(102));
+        assertThat(read(client.snapshot(), "yard", "slot")).isEqualTo("full");
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.hawser.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.runtime.Link;
+import dev.hawser.net.channel.Preamble;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,7 +28,7 @@ class CrowdedLinksTest {
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
     @Test
-    void everyMessageAndEveryEndIsHeardWhileLinksChangeTheirUrgency() throws IOException {
+    void everyMessageItsEchoAndEveryEndAreHeardWhileLinksChangeTheirUrgency() throws IOException {
         var random = new SplittableRandom(1);
         try (var server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
                 var loop = new NettyLoop("crowded", failures::add, ForkJoinPool.commonPool())) {
@@ -69,6 +71,11 @@ class CrowdedLinksTest {
 
         void end() throws IOException {
             try (far) {
+                var echoes = new DataInputStream(far.getInputStream());
+                echoes.skipNBytes(Preamble.CLIENT.toBuffer().readableBytes());
+                for (int number = 0; number < sent; number++) {
+                    assertThat(ByteBuffer.wrap(echoes.readNBytes(9)).getInt(4)).isEqualTo(number);
+                }
                 far.shutdownOutput();
                 assertThat(heardAtEnd.join()).isEqualTo(sent);
             }
@@ -79,6 +86,7 @@ class CrowdedLinksTest {
             assertThat(ByteBuffer.wrap(message).getInt()).isEqualTo(heard++);
             if (link != null) {
                 link.setUrgent(message[4] == 1);
+                link.send(message);
             }
         }
 

@@ -68,7 +68,8 @@ public final class WriteMarks {
     /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
     boolean isBlind = true;
 
-    // The modes again, as the loop reads them. A map that another core has made would cost it five waits for memory for each mark.
+    // The modes again, as the loop reads them. A map that another core has made would cost it five waits for memory for
+    // each mark.
     private Name[] sealedNames = {};
     private long[] hashesAndModes = {};
 
@@ -79,7 +80,8 @@ public final class WriteMarks {
         int index = 0;
         for (Map.Entry<Name, Mode> mark : modes.entrySet()) {
             sealedNames[index] = mark.getKey();
-            hashesAndModes[index++] = (long) mark.getKey().hashCode() << Integer.SIZE | mark.getValue().ordinal();
+            hashesAndModes[index++] = (long) mark.getKey().hashCode() << Integer.SIZE
+                    | mark.getValue().ordinal();
         }
         return this;
     }

@@ -224,7 +224,8 @@ public final class WriteOrder<T> {
         public boolean isOvertaken() {
             boolean isOvertaken = false;
             for (Seat seat : seats) {
-                isOvertaken |= (!joinedLate.isEmpty() && joinedLate.contains(seat.line.name)) || (seat.isPassed() && !seat.hasBeenLink);
+                isOvertaken |= (!joinedLate.isEmpty() && joinedLate.contains(seat.line.name))
+                        || (seat.isPassed() && !seat.hasBeenLink);
             }
             return isOvertaken && mayBeOvertaken;
         }

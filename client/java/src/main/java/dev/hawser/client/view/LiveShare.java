@@ -73,6 +73,7 @@ final class LiveShare {
 
     private boolean staging;
     private boolean stagedCatchUp;
+    private boolean stagedNetChange;
     private boolean stagedDoubts;
 
     LiveShare(ShareHandle handle, long joinedAt, Executor helper) {
@@ -151,7 +152,12 @@ final class LiveShare {
             stageFrom(Pages.EMPTY);
         }
         staging = true;
-        if (section.kind() != Section.Kind.ENTRIES) {
+        if (section.kind() == Section.Kind.NET_CHANGE && !stagedCatchUp) {
+            // A process that is short of time gets these. Merging each into the pages would put it further behind.
+            stagedNetChange = true;
+            stagedDoubts |= editor.apply(section.data());
+            return 0;
+        } else if (section.kind() != Section.Kind.ENTRIES) {
             stagedCatchUp = true;
             editor.applyInBulk(section.data());
             return 0;
@@ -161,7 +167,8 @@ final class LiveShare {
         for (ByteReader in = section.data().reader(); in.hasMore(); ) {
             time = LogEntry.readTime(in);
             if (time <= viewTime) {
-                invariant(stagedCatchUp, "an entry at %d comes after the view at %d", time, viewTime);
+                invariant(
+                        stagedCatchUp || stagedNetChange, "an entry at %d comes after the view at %d", time, viewTime);
             }
             int start = in.skipBytes();
             stagedDoubts |= editor.apply(change, in.array(), start, in.position());
@@ -213,6 +220,7 @@ final class LiveShare {
     private void endStaging() {
         staging = false;
         stagedCatchUp = false;
+        stagedNetChange = false;
         stagedDoubts = false;
     }
 }
