@@ -54,6 +54,17 @@ Such [a spell](../client/slow-spells.md) now costs only time, if it is over in 5
 
 The TypeScript client leaves as before, without preparing its next gateway. Processes did not return to a restarted gateway until [later](../gateway/even-gateways.md). None of this has been measured across machines.
 
+## The lead goes first
+
+A stopping server drained its gateway and then handed over. But a draining gateway ends its shortcuts at once, so a hot key went the long way until the last process had moved, which is 0.3 s on a store with only shortcuts and 2 s on one with processes. Now the data groups are handed over first.
+In `FailoverTest`, with three seeds, a stop cost a hot key 84, 92 and 70 of its commits, at 570 a second, and now costs 38, 48 and 41.
+
+Our first version handed over at once. When all servers were stopped together, it elected one that was stopping too, and `LateWitnessTest` saw the needless term in the directory. So a leader waits for one and a half heartbeats, and its stop takes 0.35 s longer.
+
+## No append waits for a handshake
+
+A loop that is over 60% busy has another thread write for it, on connections of that thread's own. Those were dialled at the first such message, which waited for the handshake with all behind it. A successor first needs them a quarter of a second after its election, with a backlog, while twenty gateways dial it too. So does a follower that has to feed all gateways. The loop now writes by itself until the other connection is up. We found this by reading, and `NettyMeshTest` shows it, but we have not timed it.
+
 ## Losing a leader, for comparison
 
 `--fault freeze-server` at the same size: a view stalled for 828 ms at most, commits for 452, all was normal after 0.9 s, and nothing failed. Another run, at `--scale 0.02`, lost half its cores to other work and was

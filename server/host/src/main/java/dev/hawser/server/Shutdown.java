@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ways in which a server ends. An orderly stop drains the gateway, waits for the witnesses' last news, hands over leadership, and
- * then halts. It runs on the control loop.
+ * The ways in which a server ends. An orderly stop hands over the data groups, drains the gateway, waits for the witnesses' last
+ * news, hands over all else, and then halts. It runs on the control loop.
  */
 final class Shutdown {
     /** Leaders announce their commits at each tick, and the news takes a moment to arrive. */
@@ -54,11 +54,31 @@ final class Shutdown {
         control.loop().execute(() -> {
             if (!begun) {
                 begun = true;
-                new BoundedWait(control.loop(), control.paths().silence(), drainMicros())
-                        .await(drainAndHearLastNews()::isDone, this::handOver);
+                giveUpDataThen(
+                        () -> new BoundedWait(control.loop(), control.paths().silence(), drainMicros())
+                                .await(drainAndHearLastNews()::isDone, this::handOver));
             }
         });
         return halted;
+    }
+
+    /**
+     * A draining gateway takes no shortcuts, so hot keys need another leader first. The next heartbeats tell whether the other stores are
+     * stopping too, and then none is elected for nothing.
+     */
+    private void giveUpDataThen(Runnable next) {
+        LocalReplicas own = replicas;
+        if (own == null || !own.couldHandOverData()) {
+            next.run();
+            return;
+        }
+        Silence silence = control.paths().silence();
+        control.loop().schedule(silence.heartbeatMicros() * 3 / 2, () -> {
+            if (!halting) {
+                own.handOverData();
+                control.loop().schedule(silence.tickMicros() / 2, next);
+            }
+        });
     }
 
     /** Any thread may call it. */

@@ -263,6 +263,20 @@ public final class LocalReplicas {
         return voters;
     }
 
+    public boolean couldHandOverData() {
+        return leadersOfData().entrySet().stream().anyMatch(entry -> hasFitVoter(entry.getKey(), entry.getValue()));
+    }
+
+    private boolean hasFitVoter(int group, LocalReplica replica) {
+        return replica.otherVoters().stream()
+                .anyMatch(voter -> control.paths().liveness().isFitToLead(voter, group));
+    }
+
+    /** Starts handing over the data groups that this server leads, as it is about to stop. */
+    public void handOverData() {
+        leadersOfData().values().forEach(replica -> replica.tell(ReplicaSupervisor::beginStopping));
+    }
+
     /** Starts handing over every group that this server leads. */
     public void beginStopping() {
         stopping = true;
@@ -272,9 +286,7 @@ public final class LocalReplicas {
     /** Tells whether this server still leads a group, or is needed in an election, that another server could win. */
     public boolean isHandingOver() {
         return running.entrySet().stream()
-                .anyMatch(entry -> !entry.getValue().followsAnother()
-                        && entry.getValue().otherVoters().stream()
-                                .anyMatch(voter -> control.paths().liveness().isFitToLead(voter, entry.getKey())));
+                .anyMatch(entry -> !entry.getValue().followsAnother() && hasFitVoter(entry.getKey(), entry.getValue()));
     }
 
     /** Stops the replicas, and closes their files. */

@@ -9,6 +9,7 @@ import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedDisk;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -76,6 +77,22 @@ class FailoverTest {
         // Handing the leads back is a part of the restart, but a lighter one.
         new Operator(port.story).awaitStatus(ClusterStatus::settled);
         assertStallsAtMost(2 * NORMAL_MILLIS, port);
+    }
+
+    /** Its gateway ends the shortcuts at once, and a hot key would go the long way for as long as the other sessions take to move. */
+    @Test
+    void aLeaderThatStopsHandsOverBeforeItsProcessesMove() {
+        var port = new BusyPort(3, 1, 1);
+        SimulatedServer first = port.leader();
+        port.story.passMillis(500);
+        int usualCommits = port.hot.commits();
+        port.hot.resetScore();
+
+        first.stop();
+        port.story.passMillis(500);
+
+        assertThat(port.leader()).isNotEqualTo(first);
+        assertThat(port.hot.commits()).isGreaterThan(usualCommits * 4 / 5);
     }
 
     @ParameterizedTest

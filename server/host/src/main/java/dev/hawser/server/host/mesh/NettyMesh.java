@@ -112,14 +112,22 @@ public final class NettyMesh implements Mesh {
         }
     }
 
-    /** Has a message written to the sender's own connection, or to the helping loop's. */
+    /** Has a message written to the sender's own connection, or to the helping loop's. It never waits for the handshake of that. */
     private void write(Sender sender, Mailbox to, int bytes, Consumer<Outbound> write) {
         Outbound own = sender.outboundTo(to.server(), Tags.of(to.kind(), to.number()));
-        if (sender.load.needsHelpWith(bytes)) {
-            int helper = HELPING_LOOP % loops.size();
+        int helper = HELPING_LOOP % loops.size();
+        if (!sender.load.needsHelpWith(bytes)) {
+            write.accept(own);
+        } else if (senderOf(helper).isConnectedTo(to.server(), own.loopIndex())) {
             handTo(helper, bytes, () -> write.accept(senderOf(helper).outboundToLoop(to.server(), own.loopIndex())));
         } else {
             write.accept(own);
+            handTo(
+                    helper,
+                    0,
+                    () -> senderOf(helper)
+                            .outboundToLoop(to.server(), own.loopIndex())
+                            .open());
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** One loop's connections to the other servers, and which of them leads to each mailbox. */
 final class Sender {
@@ -16,7 +17,7 @@ final class Sender {
     LoopLoad load = new LoopLoad(System::nanoTime, ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     final Naps naps;
     private final Map<Place, Outbound> byMailboxTag = new HashMap<>();
-    private final Map<Place, Outbound> byLoopIndex = new HashMap<>();
+    private final Map<Place, Outbound> byLoopIndex = new ConcurrentHashMap<>();
 
     Sender(NettyMesh mesh, NettyLoop loop) {
         this.mesh = mesh;
@@ -49,6 +50,12 @@ final class Sender {
         Outbound outbound = outboundToLoop(server, loopIndex);
         byMailboxTag.put(new Place(server, tag), outbound);
         return outbound;
+    }
+
+    /** Any thread may ask. */
+    boolean isConnectedTo(int server, int loopIndex) {
+        Outbound outbound = byLoopIndex.get(new Place(server, loopIndex));
+        return outbound != null && outbound.isReady();
     }
 
     Outbound outboundToLoop(int server, int loopIndex) {

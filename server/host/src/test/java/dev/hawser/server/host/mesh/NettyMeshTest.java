@@ -29,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -142,6 +143,27 @@ class NettyMeshTest {
             Thread.sleep(10);
         }
         assertThat(delivered.element().message()).isEqualTo(message);
+    }
+
+    /** A new leader is first short of time just when it has a backlog, and handshakes are slowest. */
+    @Test
+    void noMessageWaitsForThatThreadToConnect() throws Exception {
+        open(two, 1);
+        one.loops.get(2).execute(() -> one.mesh.senderOf(2).keepOpen(2, Map.of(Tags.of(Mailbox.Kind.GROUP, 1), 1)));
+        one.loops.get(2).execute(() -> one.mesh.send(group(2, 1), new byte[1]));
+        delivered.take();
+        one.mesh.locate(2, "127.0.0.1:1");
+
+        one.loops.get(2).execute(() -> {
+            var nanos = new AtomicLong();
+            var load = new LoopLoad(nanos::get, nanos::get);
+            load.needsHelpWith(1 << 20);
+            nanos.set(LoopLoad.PERIOD_NANOS);
+            one.mesh.senderOf(2).load = load;
+            one.mesh.send(group(2, 1), new byte[2]);
+        });
+
+        assertThat(delivered.take().message()).hasSize(2);
     }
 
     @Test
