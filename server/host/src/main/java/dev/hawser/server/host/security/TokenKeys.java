@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -143,16 +144,20 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         }
         return isOlder(ownReadAt, PATIENCE) && firstRefresh.isDone()
                 ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
-                        .formatted(latest.get().at.plus(outage), location, cause)
+                        .formatted(reading().at.plus(outage), location, cause)
                 : "";
     }
 
+    private Reading reading() {
+        return Objects.requireNonNull(latest.get());
+    }
+
     private KeySet keys() {
-        return latest.get().keys;
+        return reading().keys;
     }
 
     private boolean areUsable() {
-        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(latest.get().at, outage);
+        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(reading().at, outage);
     }
 
     private static boolean isOlder(Instant time, Duration age) {
@@ -171,7 +176,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
 
     @Override
     public @Nullable Fetched latest() {
-        Reading own = latest.get();
+        Reading own = reading();
         return own.at.equals(Instant.EPOCH)
                 ? null
                 : new Fetched(
@@ -214,12 +219,12 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
                 LOG.warn(
                         "Cannot use {}, so its earlier keys count until {}: {}",
                         location,
-                        latest.get().at.plus(outage),
+                        reading().at.plus(outage),
                         failed.toString());
             }
             failure = failed.toString();
         }
-        Reading present = latest.get();
+        Reading present = reading();
         if (!present.at.equals(Instant.EPOCH)) {
             source.keep(present.keys.text(), present.at);
         }
