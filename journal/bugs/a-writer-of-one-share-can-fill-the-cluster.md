@@ -12,6 +12,6 @@ Reports: none. Harm: security. State: fixed.
 
 **Cost.** A secured gateway sends one small message for each 32 KB of commits. Such a share, if it takes over a tenth of a heap, is refused from 45% in place of 50%.
 
-**What it does not cover.** A token that may create shares can still fill the cluster with many small ones, unless a quota limits their number.
+[A later fix](a-token-for-many-shares-fills-the-cluster.md) covers a token for many shares.
 
 **Test.** `ConfinedWriterTest`.

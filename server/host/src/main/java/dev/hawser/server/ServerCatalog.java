@@ -311,6 +311,11 @@ final class ServerCatalog implements Catalog {
     }
 
     @Override
+    public List<ShareEntry> sharesWithPrefix(String prefix) {
+        return control.copy().shares().withPrefix(prefix);
+    }
+
+    @Override
     public @Nullable ShareEntry share(int id) {
         return control.copy().shares().get(id);
     }

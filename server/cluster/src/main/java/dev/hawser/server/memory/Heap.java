@@ -20,6 +20,9 @@ import java.util.function.ToLongFunction;
 public final class Heap {
     public static final int WARN_PERCENT = 40;
 
+    /** From here on, the room is kept from large writers that are confined to a part of the cluster. */
+    public static final int CONFINED_PERCENT = 45;
+
     /** The rest is for tails, work in progress, the writes that are under way, and the collector. */
     public static final int FULL_PERCENT = 50;
 

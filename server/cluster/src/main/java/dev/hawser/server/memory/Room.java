@@ -42,6 +42,10 @@ public record Room(
         return dataBytes + moreBytes < heapBytes / 100 * percent;
     }
 
+    public static boolean allStayBelow(List<Room> rooms, int percent, long moreBytes) {
+        return rooms.stream().allMatch(room -> room.staysBelow(percent, moreBytes));
+    }
+
     /** Returns the size of the directory at which data would take that part of this heap. */
     public long roomForDirectory(int percent) {
         return heapBytes / 100 * percent - (dataBytes - directoryBytes);

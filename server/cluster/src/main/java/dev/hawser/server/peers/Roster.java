@@ -34,6 +34,8 @@ public interface Roster {
     @Nullable
     ShareEntry share(int id);
 
+    List<ShareEntry> sharesWithPrefix(String prefix);
+
     /** Returns the version in which servers write, or 0 while this server has no copy of the directory. See {@code Releases}. */
     int clusterVersion();
 

@@ -214,6 +214,11 @@ final class ScriptedCatalog implements Catalog {
     }
 
     @Override
+    public List<ShareEntry> sharesWithPrefix(String prefix) {
+        return shares.stream().filter(share -> share.name().startsWith(prefix)).toList();
+    }
+
+    @Override
     public @Nullable ShareEntry share(int id) {
         return id >= 1 && id <= shares.size() ? shares.get(id - 1) : null;
     }

@@ -114,6 +114,11 @@ public final class LoneServer implements Mesh, Roster {
     }
 
     @Override
+    public List<ShareEntry> sharesWithPrefix(String prefix) {
+        return List.of();
+    }
+
+    @Override
     public @Nullable ShareEntry share(int id) {
         return null;
     }

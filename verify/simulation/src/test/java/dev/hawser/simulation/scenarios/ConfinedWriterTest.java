@@ -1,10 +1,13 @@
 package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
+import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.client.HawserClient;
 import dev.hawser.server.admin.Json;
 import dev.hawser.server.directory.Quota;
 import dev.hawser.server.gateway.access.Grant;
@@ -12,6 +15,9 @@ import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +67,66 @@ class ConfinedWriterTest {
         assertThat(fill("write:share*", false).reason()).isEqualTo(RefusalReason.QUOTA);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {6, 150})
+    void aTokenThatSpreadsOverManySharesLeavesRoomForASmallTenant(int count) {
+        HawserClient large = connect(5, "write:spread/*", "read:share0").hawser();
+        List<SharedMap<String, String>> maps =
+                story
+                        .await(large.createAsync(IntStream.range(0, count)
+                                .mapToObj(n -> "spread/" + n)
+                                .toList()))
+                        .stream()
+                        .map(share -> share.map("plans", String.class))
+                        .toList();
+        var random = new SplittableRandom(count);
+        String plan = "x".repeat(10_000);
+        story.await(large.runAsync(tx -> maps.get(0).put(tx, "moving", plan)));
+        Outcome<?> outcome;
+        int round = 0;
+        do {
+            String key = "key " + round++;
+            SharedMap<String, String> map = maps.get(random.nextInt(count));
+            outcome = story.await(large.runAsync(tx -> map.put(tx, key, plan)));
+            story.passMillis(10);
+        } while (outcome instanceof Outcome.Committed);
+
+        assertThat(((Outcome.Refused<?>) outcome).reason()).isEqualTo(RefusalReason.QUOTA);
+        assertThat(dataPercent()).isBetween(38L, 47L);
+        assertThat(story.await(large.runAsync(tx -> {
+                    maps.get(0).delete(tx, "moving");
+                    maps.get(1).put(tx, "moving", plan);
+                })))
+                .isInstanceOf(Outcome.Committed.class);
+        SimulatedClient small = connect(6, "write:share0", "write:small/*");
+        SharedMap<String, String> other = small.share("share0").map("plans", String.class);
+        for (int more = 0; more < 3; more++) {
+            String key = "key " + more;
+            assertThat(story.await(small.hawser().runAsync(tx -> other.put(tx, key, plan.repeat(10)))))
+                    .isInstanceOf(Outcome.Committed.class);
+            story.passMillis(1_000);
+        }
+        assertThat(story.await(small.hawser().createAsync(List.of("small/new"))))
+                .hasSize(1);
+    }
+
+    @Test
+    void aTokenThatCreatesSharesLeavesRoomForTheOthers() {
+        HawserClient large = connect(5, "write:spread/*", "read:share0").hawser();
+
+        Throwable refusal = null;
+        for (int round = 0; refusal == null; round++) {
+            String prefix = "spread/" + "x".repeat(180) + round + "/";
+            List<String> names =
+                    IntStream.range(0, 100).mapToObj(n -> prefix + n).toList();
+            refusal = catchThrowable(() -> story.await(large.createAsync(names)).forEach(Share::close));
+            story.passMillis(200);
+        }
+
+        assertThat(refusal).hasMessageContaining("keeps its last room");
+        assertThat(story.await(office.hawser().createAsync(List.of("later")))).hasSize(1);
+    }
+
     @Test
     void aQuotaReplacesTheRule() {
         story.await(office.hawser().adminAsync("set-quota", Json.write(Quota.ofShares("share0", 1L << 30, 0))));
@@ -68,14 +134,22 @@ class ConfinedWriterTest {
         assertThat(fill("write:share0", false).reason()).isEqualTo(RefusalReason.CLUSTER_FULL);
     }
 
-    private Outcome.Refused<?> fill(String grant, boolean replacesItsKeys) {
-        var identity = new Identity("optimiser", 5, Identity.FOREVER, List.of(Grant.parse(grant)));
+    private SimulatedClient connect(long owner, String... grants) {
+        var identity = new Identity(
+                "tenant " + owner,
+                owner,
+                Identity.FOREVER,
+                Stream.of(grants).map(Grant::parse).toList());
         SimulatedServer gateway = story.cluster.addServer(false, true);
         gateway.kill();
         gateway.secure((token, answer) -> answer.accept(identity));
         gateway.start();
         story.cluster.awaitReady();
-        SimulatedClient writer = story.cluster.connect(story.cluster.newClient(0, List.of(gateway)), List.of("share0"));
+        return story.cluster.connect(story.cluster.newClient(0, List.of(gateway)), List.of("share0"));
+    }
+
+    private Outcome.Refused<?> fill(String grant, boolean replacesItsKeys) {
+        SimulatedClient writer = connect(5, grant);
         SharedMap<String, String> map = writer.share("share0").map("plans", String.class);
         for (int round = 0; ; round++) {
             assertThat(round).isLessThan(2_000);

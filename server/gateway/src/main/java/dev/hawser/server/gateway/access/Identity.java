@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.access;
 
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.server.directory.Tenancy;
 import java.util.List;
 
 /**
@@ -42,6 +43,13 @@ public record Identity(String name, long owner, long validForMicros, List<Grant>
     public boolean mayReadEarlierShares(String name) {
         return may(Right.ADMIN, name)
                 || grants.stream().anyMatch(grant -> grant.pattern().contains("*") && grant.allows(Right.READ, name));
+    }
+
+    public Tenancy tenancy() {
+        return new Tenancy(grants.stream()
+                .filter(grant -> grant.right() != Right.READ)
+                .map(Grant::pattern)
+                .toList());
     }
 
     public boolean mayWriteSomewhere() {

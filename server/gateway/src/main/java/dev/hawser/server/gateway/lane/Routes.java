@@ -8,6 +8,7 @@ import dev.hawser.kernel.wire.Problem;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.gateway.hub.GroupProgress;
 import dev.hawser.server.gateway.hub.Hub;
+import dev.hawser.server.memory.Room;
 import dev.hawser.server.memory.Sizes;
 import dev.hawser.server.meters.Meters;
 import dev.hawser.server.meters.Trace;
@@ -17,6 +18,7 @@ import dev.hawser.server.peers.Leaders;
 import dev.hawser.server.peers.LeaseHolders;
 import dev.hawser.server.peers.Paths;
 import dev.hawser.server.peers.ToGroup;
+import java.util.List;
 
 /** A lane's way to the groups' leaders, and what is known of whether they can be reached. */
 public final class Routes {
@@ -70,6 +72,11 @@ public final class Routes {
 
     public ClusterClock clock() {
         return clock;
+    }
+
+    /** Returns what the running servers have last said of their heaps. */
+    public List<Room> rooms() {
+        return paths.liveness().rooms();
     }
 
     public Hub hub() {

@@ -22,6 +22,7 @@ import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.directory.Shares;
 import dev.hawser.server.directory.Ticket;
+import dev.hawser.server.gateway.access.Confinement;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.access.Right;
 import dev.hawser.server.gateway.frames.FrameStream;
@@ -238,7 +239,7 @@ final class Requests {
                 .filter(name -> !caller.identity().may(Right.WRITE, name))
                 .toList();
         if (uncreatable.isEmpty()) {
-            services.catalog().create(names, filler, confirmation, loop, found);
+            create(names, filler, confirmation, found);
             return;
         }
         List<String> creatable = names.stream()
@@ -251,9 +252,35 @@ final class Requests {
         Runnable findAll = () -> services.catalog().find(names, false, loop, Answer.of(found::accept, onProblem));
         Runnable create = creatable.isEmpty()
                 ? findAll
-                : () -> services.catalog()
-                        .create(creatable, filler, confirmation, loop, found.after(created -> findAll.run()));
+                : () -> create(creatable, filler, confirmation, found.after(created -> findAll.run()));
         services.catalog().find(uncreatable, false, loop, Answer.of(existing -> create.run(), onProblem));
+    }
+
+    private void create(List<String> names, long filler, Confirmation confirmation, Answer<List<ShareEntry>> found) {
+        Identity writer = caller.identity();
+        Runnable create = () -> services.catalog().create(names, filler, confirmation, loop, found);
+        if (writer.isAdmin()) {
+            create.run();
+            return;
+        }
+        services.catalog()
+                .read(
+                        false,
+                        loop,
+                        Answer.of(
+                                directory -> {
+                                    if (new Confinement()
+                                            .allowsCreating(
+                                                    names,
+                                                    writer,
+                                                    directory.shares(),
+                                                    services.routes().rooms())) {
+                                        create.run();
+                                    } else {
+                                        found.fail(Confinement.NO_ROOM);
+                                    }
+                                },
+                                noCopy -> create.run()));
     }
 
     /** Takes the views of the copies that the process has of the shares, or none if it has no copies. */

@@ -1,5 +1,6 @@
 package dev.hawser.server.store.leader;
 
+import dev.hawser.server.memory.Heap;
 import dev.hawser.server.memory.Room;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.shares.ShareObjects;
@@ -16,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * may not take that heap beyond the point halfway between the warning and full. The rest is left to the shares that those writers cannot write.
  */
 final class ConfinedShares {
-    private static final int MOST_PERCENT = 45;
     private static final int ASSURED_PERCENT = 10;
 
     /** A share is watched from this many times less than it is assured of, and so they are few. */
@@ -67,6 +67,15 @@ final class ConfinedShares {
                 : new ShareRoom(limit.bytes, limit.assuredBytes / ALLOWANCE_PARTS, objectsOf.apply(share));
     }
 
+    /** Returns how many bytes of objects a confined writer may always have on a server with a replica. */
+    static long assuredBytesIn(Room room) {
+        return assuredBytesIn(room, room.costOfObjects(UNIT_BYTES));
+    }
+
+    private static long assuredBytesIn(Room room, long unitCost) {
+        return room.heapBytes() / 100 * ASSURED_PERCENT / unitCost * UNIT_BYTES;
+    }
+
     /** Returns null for a share that is too small to watch. What the group has gained since a store's last heartbeat is known here. */
     private @Nullable Limit limitOf(int share) {
         long heldBytes = objectsOf.apply(share).heldBytes();
@@ -81,8 +90,8 @@ final class ConfinedShares {
             long unitCost = reported == null ? UNIT_BYTES : room.costOfObjects(UNIT_BYTES);
             long gain = reported == null || now == null ? 0 : room.costOf(now) - room.costOf(reported);
             long percent = room.heapBytes() / 100;
-            long assuredBytes = percent * ASSURED_PERCENT / unitCost * UNIT_BYTES;
-            long freeBytes = (percent * MOST_PERCENT - room.dataBytes() - gain) / unitCost * UNIT_BYTES;
+            long assuredBytes = assuredBytesIn(room, unitCost);
+            long freeBytes = (percent * Heap.CONFINED_PERCENT - room.dataBytes() - gain) / unitCost * UNIT_BYTES;
             limitBytes = Math.min(limitBytes, Math.max(assuredBytes, heldBytes + freeBytes));
             leastAssuredBytes = Math.min(leastAssuredBytes, assuredBytes);
         }

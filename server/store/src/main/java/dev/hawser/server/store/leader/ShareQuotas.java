@@ -30,6 +30,7 @@ final class ShareQuotas implements GrowthLimits {
     private final GroupContext context;
     private final IntFunction<ShareObjects> objectsOf;
     private final ConfinedShares confined;
+    private final ConfinedTenants tenants;
     private final Map<Integer, Long> reservedByShare = new HashMap<>();
     private long reservedBytes;
     private IntMap<Long> limits = new IntMap<>();
@@ -41,10 +42,15 @@ final class ShareQuotas implements GrowthLimits {
         this.context = context;
         this.objectsOf = objectsOf;
         confined = new ConfinedShares(context, objectsOf);
+        tenants = new ConfinedTenants(context, objectsOf, share -> limitAnyShare && limitOf(share) != 0);
     }
 
     void take(ToGroup.WriterOf writer) {
         confined.take(writer);
+    }
+
+    void take(ToGroup.TenancyOf writer) {
+        tenants.take(writer);
     }
 
     /** Takes in the latest quotas, before each batch. */
@@ -58,7 +64,8 @@ final class ShareQuotas implements GrowthLimits {
             limits = new IntMap<>();
             cached = 0;
         }
-        if (reservedBytes > 0 && !context.heap().isClusterFull()) {
+        tenants.refresh();
+        if (reservedBytes > 0 && !context.heap().isClusterFull() && !tenants.stopsAny()) {
             reservedBytes = 0;
             reservedByShare.clear();
         }
@@ -67,7 +74,12 @@ final class ShareQuotas implements GrowthLimits {
 
     @Override
     public boolean limitAnyShare() {
-        return limitAnyShare || !confined.isEmpty();
+        return limitAnyShare || !confined.isEmpty() || tenants.stopsAny();
+    }
+
+    @Override
+    public boolean stopsGrowthBy(long owner) {
+        return tenants.stops(owner);
     }
 
     @Override

@@ -11,6 +11,11 @@ public interface GrowthLimits {
         }
 
         @Override
+        public boolean stopsGrowthBy(long owner) {
+            return false;
+        }
+
+        @Override
         public @Nullable ShareRoom roomIn(int share) {
             return null;
         }
@@ -22,6 +27,9 @@ public interface GrowthLimits {
     };
 
     boolean limitAnyShare();
+
+    /** Tells whether the cluster counts as full for this identity. It can only if some share is limited. */
+    boolean stopsGrowthBy(long owner);
 
     /** Returns null if the share has no limit. */
     @Nullable

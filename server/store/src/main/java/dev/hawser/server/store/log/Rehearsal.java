@@ -84,6 +84,8 @@ public final class Rehearsal {
     public boolean mayStopGrowth(PlainAttempts attempts, int attempt) {
         if (growthForbidden || !isAnyShareLimited) {
             return growthForbidden;
+        } else if (limits.stopsGrowthBy(attempts.owner(attempt))) {
+            return true;
         }
         underWay.beginAttempt();
         for (int part = attempts.firstPart(attempt); part < attempts.partsThrough(attempt); part++) {
@@ -101,6 +103,9 @@ public final class Rehearsal {
     }
 
     private boolean mayPassQuota(Attempt attempt) {
+        if (limits.stopsGrowthBy(attempt.id().owner())) {
+            return true;
+        }
         for (Part part : attempt.parts()) {
             long mostBytes = 0;
             for (Write write : part.writes()) {
@@ -194,6 +199,7 @@ public final class Rehearsal {
         long limitBytes = rehearsedBytes + MAX_ATTEMPT_BYTES;
         long grownBytes = 0;
         int leasing = 0;
+        int growing = 0;
         underWay.beginAttempt();
         for (Part part : attempt.parts()) {
             ShareView share = shares.apply(part.share());
@@ -233,11 +239,16 @@ public final class Rehearsal {
                 underWay.expect(part.share(), partBytes + deleteBytes);
             }
             grownBytes += partBytes;
+            growing = partBytes > 0 ? part.share() : growing;
         }
-        boolean hasRoom = !growthForbidden
+        boolean hasRoom = !(growthForbidden || limits.stopsGrowthBy(attempt.id().owner()))
                 || grownBytes <= 0
                 || (leasing != 0 && limits.tryTakeFromLeaseReserve(leasing, grownBytes));
-        return hasRoom ? null : new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false);
+        return hasRoom
+                ? null
+                : growthForbidden
+                        ? new Obstacle(Denial.of(Denial.Reason.CLUSTER_FULL), false)
+                        : Obstacle.lasting(Denial.Reason.QUOTA, growing, Key.EMPTY);
     }
 
     /** A copy of a share, which counts what the changes to it cost. */
