@@ -253,7 +253,8 @@ public final class ObjectEditor implements Workspace {
             return null;
         }
         VarHandle.acquireFence();
-        return isSure && (before & 1) == 0 && layout.getOpaque() == before ? number != 0 : null;
+        boolean hasStood = (before & 1) == 0 && layout.getOpaque() == before;
+        return (isSure && hasStood) ? number != 0 : null;
     }
 
     /** Goes to a key that has been found in this layout. */

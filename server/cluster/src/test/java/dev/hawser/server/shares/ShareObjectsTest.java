@@ -175,7 +175,8 @@ class ShareObjectsTest {
         apply(new Change.Put(key(1), Fields.NONE), true);
         queue.flush();
 
-        synchronized (share) {
+        ShareObjects locked = share;
+        synchronized (locked) {
             assertThat(CompletableFuture.supplyAsync(() -> List.of(has(key(1)), has(key(2)))))
                     .succeedsWithin(Duration.ofMinutes(1))
                     .isEqualTo(List.of(true, false));
