@@ -138,10 +138,12 @@ export class Engine implements ConnectionListener, ShortcutListener {
         return;
       case 'hotKey':
         return this.#shortcuts.onHint(message);
+      case 'queues':
+        return this.#shortcuts.onQueues(message);
       case 'excerpt':
         return this.#shortcuts.onExcerpt(message);
       case 'turnIsNext':
-        return this.#shortcuts.onTurnIsNext();
+        return this.#shortcuts.onTurnIsNext(message);
       case 'newLeader':
         return this.#shortcuts.onLeaderNamed(message);
       case 'turnGrantedAt':

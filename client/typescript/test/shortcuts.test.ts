@@ -88,10 +88,13 @@ describe('a turn on a hot key', () => {
     await rewriteSlot();
     const request = leader.take('askTurn');
 
-    await leader.say(hintWithFollower(), wire.turnIsNext());
+    const awaited = new Writer().byte(1).varint(YARD).key('slot').varint(100).finish();
+    const fields = new Writer().varint(1).bytes(awaited).finish();
+    await leader.say(hintWithFollower(), new Writer().byte(255).bytes(fields), wire.turnIsNext());
+    expect(follower.take('optionalFields').fields).toEqual(fields);
     expect(follower.take('keepUp').through).toBe(0);
     await leader.say(wire.grantedAt(request, 102));
-    expect(follower.take('keepUp').through).toBe(102);
+    expect(follower.takeAll('keepUp')).toEqual([]);
     await follower.say(end(101));
     expect(leader.takeAll('submit')).toEqual([]);
 
@@ -99,6 +102,17 @@ describe('a turn on a hot key', () => {
     expect(leader.take('submit')).toMatchObject({ snapshot: 102 });
     await leader.say(put(102, 'theirs'), end(102), wire.granted(request));
     expect(leader.takeAll('submit')).toEqual([]);
+  });
+
+  test('asks the followers for the view of an early grant that has come without notice', async () => {
+    const { gateway, leader, successor: follower, rewriteSlot } = await hotYard();
+    await gateway.say(hintWithFollower(), berthThrough(110));
+    await pass(300);
+    await rewriteSlot();
+
+    await leader.say(hintWithFollower(), wire.grantedAt(leader.take('askTurn'), 102));
+
+    expect(follower.take('keepUp').through).toBe(102);
   });
 
   test("goes by a follower's shortcut when that leads, which is first given the new era's bookmark", async () => {
@@ -348,17 +362,16 @@ describe("the other keys of a hot key's share", () => {
     return { ...yard, startEdit, editByATurn };
   }
 
-  test('keep off the shortcut until their turns have been quick for some seconds', async () => {
+  test('keep off the shortcut while the leader tells of queues', async () => {
     const { gateway, leader, time, rewriteSlot, editByATurn } = await editedYard(1);
 
-    await editByATurn(leader, 5);
     await editByATurn(leader, 150);
-    await editByATurn(gateway, 150);
-    await editByATurn(gateway, 5);
+    await editByATurn(leader, 5);
+    await gateway.say(wire.queues(YARD, false));
     await editByATurn(gateway, 5);
     await rewriteSlot();
     leader.take('askTurn');
-    for (let step = 0; step < 10; step++) {
+    for (let step = 0; step < 2; step++) {
       await pass(500);
       await gateway.say(end(time() + 1));
     }
@@ -366,14 +379,28 @@ describe("the other keys of a hot key's share", () => {
   });
 
   test.each([
-    [5, 'submit'],
-    [150, 'askTurn'],
-  ] as const)('follow a loss, if the last turn came after %i ms, with a %s', async (waitMs, next) => {
-    const { gateway, time, startEdit, editByATurn } = await editedYard(2);
-    await editByATurn(gateway, waitMs);
+    [true, 'askTurn'],
+    [false, 'submit'],
+  ] as const)('begin, if having a queue is %s, with a %s', async (hasQueue, first) => {
+    const { hawser, gateway, shares } = await editedYard(2);
+    const slots = shares[0]!.map<string>('slots');
+    await gateway.say(wire.queues(YARD, hasQueue));
+
+    void hawser.tryTransact((tx) => slots.put(tx, 'other', `${slots.get(tx, 'other')}!`));
+    await pass(0);
+
+    expect(gateway.takeAll(first)).toHaveLength(1);
+    expect(gateway.takeAll(hasQueue ? 'submit' : 'askTurn')).toEqual([]);
+  });
+
+  test.each([
+    [false, 'submit'],
+    [true, 'askTurn'],
+  ] as const)('follow a loss, if having a queue is %s, with a %s', async (hasQueue, next) => {
+    const { gateway, time, startEdit } = await editedYard(2);
     const { denial } = await startEdit('other');
 
-    await gateway.say(end(time() + 1), denial);
+    await gateway.say(end(time() + 1), wire.queues(YARD, hasQueue), denial);
 
     expect(gateway.takeAll(next)).toHaveLength(1);
   });

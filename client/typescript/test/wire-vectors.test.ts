@@ -3,6 +3,7 @@ import { expect, test } from 'vitest';
 import { MalformedError } from '../src/kernel/reader.js';
 import { get } from '../src/kernel/tree.js';
 import { MAX_I64, MIN_I64 } from '../src/kernel/writer.js';
+import { mayHave } from '../src/shortcut/queues.js';
 import { Views } from '../src/view/views.js';
 import { fingerprintOf, type Part } from '../src/wire/attempt.js';
 import { endOfTime, LAST_PART } from '../src/wire/history.js';
@@ -26,6 +27,9 @@ const bookmarks = [
   { group: 0, era: -7n, index: 2, signature: 5n },
   { group: 200, era: 9n, index: time, signature: -6n },
 ];
+
+const hasOnlyTheTwoKeys = (filter: Uint8Array) =>
+  mayHave(filter, 'a') && mayHave(filter, '\xff\xff\xff\xff\xff\xff\xff\xff\xfe') && !mayHave(filter, 'b');
 
 const points = [{ share: 7, position: unhex('01016105') }];
 
@@ -189,6 +193,7 @@ const toGateway: ToGateway[] = [
   { kind: 'askExcerpt', view: time },
   { kind: 'hurry', time },
   { kind: 'keepUp', through: time },
+  { kind: 'keepUp', through: 0, awaited: { share: 7, key: 'a', after: time } },
   { kind: 'waited', id, micros: 1500 },
   { kind: 'probe', number: 128 },
   { kind: 'receipt', bytes: 70_000 },
@@ -212,6 +217,8 @@ const toProcess: ToProcess[] = [
   { kind: 'newLeader', shares: [7], gateway: 'b:1', followers: ['c:1'] },
   { kind: 'turnGrantedAt', id, turn: 2, rank: 9n, limitMicros: 1_000_000, view: time },
   { kind: 'turnIsNext' },
+  { kind: 'turnIsNext', awaited: { share: 7, key: 'a', after: time } },
+  { kind: 'queues', share: 7, keys: expect.toSatisfy(hasOnlyTheTwoKeys) },
   { kind: 'excerpt', runs: [{ share: 300, through: time, entries: expect.any(Uint8Array) }] },
   { kind: 'goodbye', problem },
   { kind: 'failed', request: 1, problem },
@@ -312,6 +319,7 @@ test('every message to a gateway has the bytes that Java gives it', () => {
     if (message.kind === 'submit' && 'delivered' in message.attempt.acknowledgement) return 'submitWithDeliveries';
     if (message.kind === 'hello' && message.resumePoints) return 'helloWithResumePoints';
     if (message.kind === 'hello' && message.bookmarks) return 'helloWithBookmarks';
+    if (message.kind === 'keepUp' && message.awaited) return 'keepUpWithAWrite';
     if (message.kind === 'fetch' && message.selection.keys) return 'fetchKeys';
     if (message.kind === 'resolve' && message.attempt) return 'resolveAnAttempt';
     if (message.kind === 'submit' && message.label) return 'submitWithALabel';

@@ -19,8 +19,18 @@ const BUSY_PATIENCE_TICKS = 2;
 const MAX_HELD_BYTES = 8 << 20;
 
 export type AskTurn = Extract<ToGateway, { kind: 'askTurn' }>;
+export type KeepUp = Extract<ToGateway, { kind: 'keepUp' }>;
 export type ShortcutAnswer = Incoming<
-  'committed' | 'denied' | 'refused' | 'turnIsNext' | 'turnGrantedAt' | 'turnGranted' | 'hotKey' | 'newLeader' | 'moved'
+  | 'committed'
+  | 'denied'
+  | 'refused'
+  | 'turnIsNext'
+  | 'turnGrantedAt'
+  | 'turnGranted'
+  | 'hotKey'
+  | 'queues'
+  | 'newLeader'
+  | 'moved'
 >;
 
 /** A grant, and the view that it needs. */
@@ -140,10 +150,9 @@ export class Shortcut {
     this.#awaitingView.delete(id);
   }
 
-  /** Has each of the gateway's steps sent at once, up to the view, or with 0 until further notice. */
-  keepUp(through: number): void {
+  keepUp(request: KeepUp): void {
     this.#tellView();
-    this.send({ kind: 'keepUp', through });
+    this.send(request);
   }
 
   send(message: ToGateway | Uint8Array): void {
@@ -252,6 +261,7 @@ export class Shortcut {
       case 'refused':
       case 'moved':
       case 'hotKey':
+      case 'queues':
         return around.onAnswer(message);
     }
   }

@@ -9,7 +9,8 @@ import type { ToGateway } from '../wire/to-gateway.js';
 import type { Incoming } from '../wire/to-process.js';
 import type { Bookmark } from '../wire/bookmark.js';
 import { HotKeys, type ShareKey } from './hot-keys.js';
-import { type AskTurn, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
+import { KeysWithQueues } from './queues.js';
+import { type AskTurn, type KeepUp, Shortcut, type ShortcutAnswer, type Surroundings, TICK_MS } from './shortcut.js';
 
 const MAX_SHORTCUTS = 3;
 const MAX_FOLLOWERS = 2;
@@ -17,10 +18,6 @@ const MAX_FOLLOWERS = 2;
 const NEW_LEADER_MS = 1000;
 /** An address that has failed is left alone for this long, or up to twice as long. */
 const REST_MS = 2000;
-/** A turn on another key of a hot share that waits so long shows that those keys queue too. */
-const CROWDED_MS = 100;
-/** They keep off the shortcut for so long after that. If one quick turn brought them back, they would fill the lane again. */
-const CROWDED_FOR_MS = 5000;
 
 /**
  * Where a process that contends for a hot object may open further connections, to the servers of the object's replicas:
@@ -55,17 +52,15 @@ export interface ShortcutListener {
  */
 export class Shortcuts implements Surroundings {
   readonly hotKeys = new HotKeys();
+  readonly queues = new KeysWithQueues();
 
   readonly #byGateway = new Map<string, Shortcut>();
   readonly #restsUntilMs = new Map<string, number>();
   /** The group of each share, as the gateway last told it. */
   readonly #groupOf = new Map<number, number>();
   readonly #earlyGrants = new Map<TransactionId, Incoming<'turnGrantedAt'>>();
-  /** Whether the last turn on another key of a hot share had to wait long. */
-  #didLastTurnWaitLong = false;
-  #crowdedUntilMs = -Infinity;
-  /** Whether the followers send each step, and have not been told where to stop. */
-  #followersAwaitEnd = false;
+  /** Whether the followers have been asked for the write before the next turn. */
+  #followersAwaitWrite = false;
   #leaderIsNewUntilMs = -Infinity;
   #namedLeader = { gateway: '', isNewUntilMs: 0 };
   #excerptsAwaited = 0;
@@ -93,46 +88,35 @@ export class Shortcuts implements Surroundings {
     if (performance.now() >= this.#leaderIsNewUntilMs) this.hotKeys.onGranted(key, hintCountAtAsking);
   }
 
-  /** Hears how long a turn that was mainly about the key has been waited for. */
-  onWaited(key: ShareKey, ms: number): void {
-    if (this.hotKeys.gatewayOf(key) !== undefined || !this.#hasHotKey(key.share)) return;
-    this.#didLastTurnWaitLong = ms > CROWDED_MS;
-    if (this.#didLastTurnWaitLong) this.#crowdedUntilMs = performance.now() + CROWDED_FOR_MS;
+  onQueues(news: Incoming<'queues'>): void {
+    if (this.policy !== 'never') this.queues.take(news);
   }
 
-  /** Tells whether the share has a hot key, and its other keys seem to have queues right now. */
-  isQueueing(share: number): boolean {
-    return this.#didLastTurnWaitLong && this.#hasHotKey(share);
-  }
-
-  #hasHotKey(share: number): boolean {
-    return this.hotKeys.all.some((hint) => hint.share === share);
-  }
-
-  /** Has the followers send each commit as soon as they know of it, since one of the next few will be the one that the turn waits for. */
-  onTurnIsNext(): void {
-    this.#keepUpWithFollowers(0);
+  /** Has the followers send the write that the turn is likely to wait for, as soon as they know of it. */
+  onTurnIsNext({ awaited }: Incoming<'turnIsNext'>): void {
+    this.#followersAwaitWrite = awaited !== undefined;
+    if (awaited) this.#askFollowers({ kind: 'keepUp', through: 0, awaited });
   }
 
   /** Keeps a grant until some session has brought its view. */
   onEarlyGrant(early: Incoming<'turnGrantedAt'>): void {
     this.#earlyGrants.set(early.id, early);
-    this.#keepUpWithFollowers(early.view);
+    if (!this.#followersAwaitWrite && early.view > this.intake.received)
+      this.#askFollowers({ kind: 'keepUp', through: early.view });
     this.onView();
   }
 
   /** Hears of a grant whose view has come. */
   dropEarlyGrant(id: TransactionId): void {
     this.#earlyGrants.delete(id);
-    if (this.#followersAwaitEnd) this.#keepUpWithFollowers(this.intake.received);
+    this.#followersAwaitWrite = false;
   }
 
-  #keepUpWithFollowers(through: number): void {
-    this.#followersAwaitEnd = through === 0;
+  #askFollowers(request: KeepUp): void {
     for (const follower of this.hotKeys.followers) {
       const shortcut = this.#readyAt(follower);
-      if (shortcut) shortcut.keepUp(through);
-      else if (this.#isMainGateway(follower)) this.connection.send({ kind: 'keepUp', through });
+      if (shortcut) shortcut.keepUp(request);
+      else if (this.#isMainGateway(follower)) this.connection.send(request);
     }
   }
 
@@ -168,6 +152,11 @@ export class Shortcuts implements Surroundings {
     });
   }
 
+  /** Returns such a key, or else one with a queue. */
+  keyThatNeedsATurn(attempt: Attempt): ShareKey | undefined {
+    return this.hotKeyOf(attempt) ?? this.queues.keyOf(attempt);
+  }
+
   /** Asks for a turn, by the shortcut of the key that it is mainly about if that is ready, and else by the main session. */
   ask(request: AskTurn, key: ShareKey | undefined): void {
     this.stopCarrying(request.id);
@@ -188,7 +177,7 @@ export class Shortcuts implements Surroundings {
     if (own === undefined && !this.intake.openShares.every((share) => shortcut?.shares.includes(share)))
       return undefined;
     // Nor do they while they queue. Every edit then takes a turn, and the frames of all those would fill the leader's lane and keep the queue.
-    if (own === undefined && performance.now() < this.#crowdedUntilMs) return undefined;
+    if (own === undefined && this.queues.areIn(key.share)) return undefined;
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 

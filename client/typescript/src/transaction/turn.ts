@@ -45,7 +45,6 @@ export class Turn {
   /** The hot key that the request is for, and how many hints had come when it was sent. */
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
-  #askedAtMs = 0;
   #hasTriedWithout = false;
   #ticksWaited = 0;
 
@@ -98,7 +97,7 @@ export class Turn {
    */
   triesWithout(lost: Attempt, runMs: number): boolean {
     if (this.#hasTriedWithout || this.#claims.length > 0 || this.calls.views.latest.time <= lost.snapshot) return false;
-    if (lost.parts.some(({ share }) => this.calls.shortcuts.isQueueing(share))) return false;
+    if (this.calls.shortcuts.queues.keyOf(lost)) return false;
     this.#measure(runMs);
     return (this.#hasTriedWithout = this.#bodyMs + this.#wayMs <= QUICK_LEASE_MS);
   }
@@ -109,7 +108,6 @@ export class Turn {
     this.wasEverGranted = true;
     this.rank = rank;
     this.#limitMs = limitMicros / 1000;
-    if (this.#way) this.calls.shortcuts.onWaited(this.#way, performance.now() - this.#askedAtMs);
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
     this.hurryViewIfHeldBack();
@@ -227,7 +225,6 @@ export class Turn {
   #send(): void {
     this.state = 'asked';
     this.#ticksWaited = 0;
-    this.#askedAtMs = performance.now();
     const longMicros = Math.ceil(1000 * Math.min(this.longMs, FOR_EVER_MS));
     const terms = { rank: this.rank, longMicros, label: this.label, claims: this.#claims };
     this.calls.shortcuts.ask({ kind: 'askTurn', ...this.#nextRequest(), ...terms }, this.#way);

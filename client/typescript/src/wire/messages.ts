@@ -39,6 +39,12 @@ export interface ListedShare {
   readonly generation: number;
 }
 
+export interface NextWrite {
+  readonly share: number;
+  readonly key: values.Key;
+  readonly after: number;
+}
+
 const PROBLEM_CODES = ['malformed', 'wrongVersion', 'wrongCluster', 'unauthenticated', 'forbidden', 'noSuchShare', 'invalid', 'overloaded', 'unavailable', 'tryElsewhere'] as const;
 
 export interface Problem {
@@ -77,6 +83,8 @@ const readHit = (input: Reader): Hit => ({ share: input.string(), generation: in
 
 const readListedShare = (input: Reader): ListedShare => ({ id: input.varint(), name: input.string(), generation: input.varint() });
 
+const readNextWrite = (input: Reader): NextWrite => ({ share: input.varint(), key: values.readKey(input), after: input.varint() });
+
 const readProblem = (input: Reader): Problem => ({ code: input.oneOf(PROBLEM_CODES), text: input.string() });
 
 const readRun = (input: Reader): Run => ({ share: input.varint(), through: input.varint(), entries: input.bytes() });
@@ -90,6 +98,12 @@ function writeConsumerEntry(out: Writer, value: ConsumerEntry): void {
   out.bigVarint(value.owner);
   out.string(value.identity);
   values.writeHistoryPosition(out, value.position);
+}
+
+function writeNextWrite(out: Writer, value: NextWrite): void {
+  out.varint(value.share);
+  values.writeKey(out, value.key);
+  out.varint(value.after);
 }
 
 function writeSought(out: Writer, value: Sought): void {
@@ -142,7 +156,7 @@ export type ToGateway =
   | { kind: 'narrow'; share: string; ranges: readonly values.KeyRange[]; forms?: readonly values.KeyForm[] }
   | { kind: 'askTurnIfDenied'; id: values.TxId; turn: number; leaseMicros: number; patienceMicros: number }
   | { kind: 'keepLease'; share: string; token: bigint; ends: boolean }
-  | { kind: 'keepUp'; through: number }
+  | { kind: 'keepUp'; through: number; awaited?: NextWrite | undefined }
   | { kind: 'restoreConsumer'; request: number; backup: bigint; consumer: ConsumerEntry }
   | { kind: 'listClosed'; request: number }
   | { kind: 'endFilling'; request: number; shares: readonly number[] }
@@ -441,6 +455,9 @@ export function writeToGateway(out: Writer, value: ToGateway): Writer {
       return out;
     }
     case 'keepUp': {
+      optionals.write(out, [
+        [1, value.awaited !== undefined ? (out) => out.list(value.awaited! === undefined ? [] : [value.awaited!], (out, item) => writeNextWrite(out, item)) : undefined],
+      ]);
       out.byte(140);
       out.varint(value.through);
       return out;
@@ -511,7 +528,7 @@ export type ToProcess =
   | { kind: 'adopted'; request: number }
   | { kind: 'closing' }
   | { kind: 'referral'; gateways: string[]; urgent?: boolean; sought?: boolean }
-  | { kind: 'turnIsNext' }
+  | { kind: 'turnIsNext'; awaited?: NextWrite | undefined }
   | { kind: 'excerpt'; runs: Run[] }
   | { kind: 'groups'; shares: number[]; groups: number[] }
   | { kind: 'askReceipt' }
@@ -537,6 +554,7 @@ export type ToProcess =
   | { kind: 'hits'; request: number; hits: Hit[] }
   | { kind: 'turnGrantedAt'; id: values.TxId; turn: number; rank: bigint; limitMicros: number; view: number }
   | { kind: 'newLeader'; shares: number[]; gateway: string; followers: string[] }
+  | { kind: 'queues'; share: number; keys: Uint8Array }
   | { kind: 'switched'; version: number }
   | { kind: 'closedShares'; request: number; shares: ClosedShare[] }
   | { kind: 'forms'; share: number; inUse: values.KeyForm[]; unused: values.KeyForm[] }
@@ -587,7 +605,7 @@ export function readToProcess(input: Reader): ToProcess {
     case 19:
       return { kind: 'referral', gateways: input.list((input) => input.string()), urgent: optionals.get(optional, 1, (input) => input.oneOf([false, true])), sought: optionals.get(optional, 2, (input) => input.oneOf([false, true])) };
     case 20:
-      return { kind: 'turnIsNext' };
+      return { kind: 'turnIsNext', awaited: optionals.get(optional, 1, (input) => input.oneOf([false, true]) ? readNextWrite(input) : undefined) };
     case 21:
       return { kind: 'excerpt', runs: input.list((input) => readRun(input)) };
     case 22:
@@ -640,6 +658,8 @@ export function readToProcess(input: Reader): ToProcess {
       return { kind: 'turnGrantedAt', id: values.readTxId(input), turn: input.varint(), rank: input.bigVarint(), limitMicros: input.varint(), view: input.varint() };
     case 141:
       return { kind: 'newLeader', shares: input.list((input) => input.varint()), gateway: input.string(), followers: input.list((input) => input.string()) };
+    case 142:
+      return { kind: 'queues', share: input.varint(), keys: input.bytes().slice() };
     case 173:
       return { kind: 'switched', version: input.varint() };
     case 180:

@@ -19,6 +19,8 @@ export { readResumePoint, type ResumePoint } from './resume-point.js';
 
 export const readKey = (input: Reader): Key => input.key();
 
+export const writeKey = (out: Writer, key: Key): Writer => out.key(key);
+
 export const readKeyRange = (input: Reader): KeyRange => ({ from: input.key(), to: input.key() });
 
 export const writeKeyRange = (out: Writer, { from, to }: KeyRange): Writer => out.key(from).key(to);

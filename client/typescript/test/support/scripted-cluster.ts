@@ -132,6 +132,13 @@ export const wire = {
     new Writer().byte(141).varint(1).varint(share).string(gateway).varint(0),
   closing: () => new Writer().byte(18),
   turnIsNext: () => new Writer().byte(20),
+  /** A filter of one byte that has either every key or none. */
+  queues: (share: number, hasAll: boolean) =>
+    new Writer()
+      .byte(142)
+      .varint(share)
+      .varint(1)
+      .byte(hasAll ? 255 : 0),
   excerpt(share: number, through: number, entries: Writer[]) {
     const bytes = entries.reduce((out, entry) => out.raw(entry.finish()), new Writer()).finish();
     return new Writer().byte(21).varint(1).varint(share).varint(through).bytes(bytes);
@@ -235,6 +242,8 @@ export function readSent(input: Reader) {
       return { kind: 'askExcerpt', view: input.varint() } as const;
     case 19:
       return { kind: 'hurry', time: input.varint() } as const;
+    case 255:
+      return { kind: 'optionalFields', fields: input.bytes() } as const;
     case 140:
       return { kind: 'keepUp', through: input.varint() } as const;
     case 20:

@@ -232,8 +232,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             calls.onTurnGranted(granted);
         } else if (message instanceof ToProcess.TurnGrantedAt early) {
             shortcuts.onEarlyGrant(early);
-        } else if (message instanceof ToProcess.TurnIsNext) {
-            shortcuts.onTurnIsNext();
+        } else if (message instanceof ToProcess.TurnIsNext next) {
+            shortcuts.onTurnIsNext(next);
         } else if (message instanceof ToProcess.Denied denied) {
             calls.onDenied(denied);
         } else if (message instanceof ToProcess.Refused refused) {
@@ -244,6 +244,8 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
             connection.onSwitched(switched.version());
         } else if (message instanceof ToProcess.CommitLimit limit) {
             calls.onCommitLimit(limit.bytes());
+        } else if (message instanceof ToProcess.Queues news) {
+            shortcuts.queues.take(news);
         } else if (message instanceof ToProcess.HotKey hint) {
             shortcuts.onHint(hint);
         } else if (message instanceof ToProcess.Pulse pulse) {

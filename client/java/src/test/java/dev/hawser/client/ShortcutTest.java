@@ -9,9 +9,11 @@ import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyFilter;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Counter;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.NextWrite;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Section;
 import dev.hawser.kernel.wire.SignedBookmark;
@@ -21,6 +23,7 @@ import dev.hawser.kernel.wire.Versions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,10 +91,11 @@ class ShortcutTest extends ClientStory {
         rewriteSlot("!");
         ToGateway.AskTurn ask = askedOf(leader);
 
-        leader.send(hint, new ToProcess.TurnIsNext());
-        assertThat(follower.take(ToGateway.KeepUp.class).through()).isZero();
+        var awaited = new NextWrite(YARD, Key.of("slot"), 100);
+        leader.send(hint, new ToProcess.TurnIsNext(awaited));
+        assertThat(follower.take(ToGateway.KeepUp.class).awaited()).isEqualTo(awaited);
         leader.send(new ToProcess.TurnGrantedAt(ask.id(), ask.turn(), 7, 1_000_000, 102));
-        assertThat(follower.take(ToGateway.KeepUp.class).through()).isEqualTo(102);
+        assertThat(follower.takeAll(ToGateway.KeepUp.class)).isEmpty();
         follower.send(end(101));
         assertThat(leader.takeAll(ToGateway.Submit.class)).isEmpty();
 
@@ -116,6 +120,7 @@ class ShortcutTest extends ClientStory {
         ToGateway.AskTurn ask = askedOf(leader);
         leader.send(hint, new ToProcess.TurnGrantedAt(ask.id(), ask.turn(), 7, 1_000_000, 102));
         leader.takeAll(ToGateway.class);
+        assertThat(follower.take(ToGateway.KeepUp.class).through()).isEqualTo(102);
 
         follower.send(new ToProcess.Bookmarks(List.of(brought)), end(102));
 
@@ -487,31 +492,49 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void theSharesOtherKeysKeepOffTheShortcutUntilTheirTurnsHaveBeenQuickForSomeSeconds() {
+    void theSharesOtherKeysKeepOffTheShortcutWhileTheLeaderTellsOfQueues() {
         gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
         loop.passMillis(300);
 
-        editByATurn(leader, 5);
         editByATurn(leader, 150);
-        editByATurn(gateway, 150);
-        editByATurn(gateway, 5);
+        editByATurn(leader, 5);
+        gateway.send(queuesOn());
         editByATurn(gateway, 5);
         rewriteSlot("!");
         askedOf(leader);
         gateway.keepsViewFresh = true;
-        loop.passMillis(5_000);
+        loop.passMillis(1_000);
         editByATurn(leader, 5);
     }
 
     @ParameterizedTest
-    @CsvSource({"5, true", "150, false"})
-    void aLoserTriesAgainWithoutATurnOnlyIfTheLastTurnInItsShareCameQuickly(long waitMillis, boolean triesAgain) {
-        editByATurn(gateway, waitMillis);
+    @CsvSource({"other, 0, true", "quiet, 0, false", "other, 1000, false"})
+    void aCallOnAKeyWithAQueueAsksForItsTurnAtOnce(String key, long laterMillis, boolean asks) {
+        gateway.keepsViewFresh = true;
+        gateway.send(queuesOn("other"));
+        loop.passMillis(laterMillis);
+
+        var unused = client.runAsync(tx -> write(tx, "yard", key, read(tx, "yard", key) + "!"));
+        loop.passMillis(1);
+
+        assertThat(gateway.takeAll(ToGateway.AskTurn.class)).hasSize(asks ? 1 : 0);
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).hasSize(asks ? 0 : 1);
+    }
+
+    private static ToProcess.Queues queuesOn(String... keys) {
+        return new ToProcess.Queues(
+                YARD, KeyFilter.of(Stream.of(keys).map(Key::of).toList()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"elsewhere, true", "other, false"})
+    void aLoserTriesAgainWithoutATurnOnlyIfItsKeyHasNoQueue(String queued, boolean triesAgain) {
         var unused = client.runAsync(tx -> write(tx, "yard", "other", read(tx, "yard", "other") + "!"));
         Attempt lost = submitted();
 
         gateway.send(
                 end(client.snapshot().time() + 1),
+                queuesOn(queued),
                 new ToProcess.Denied(
                         lost.id(), lost.number(), 7, new Denial(Denial.Reason.CONFLICT, YARD, Key.of("other"))));
 

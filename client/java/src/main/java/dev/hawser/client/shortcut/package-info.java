@@ -11,7 +11,7 @@
  * holder's attempt is replicated. That attempt has a small batch of its own (journal/decisions/store/one-group-handoff.md).
  *
  * <p>If the group has three replicas, the writers also have shortcuts to the followers' servers, and a handoff takes three hops. The
- * leader's grant comes early and names a view. The followers send a frame with each commit to whoever is next, and the first
+ * leader's grant comes early and names a view. Whoever is next asks the followers for a frame with the key's next write, and the first
  * frame that reaches that view begins the turn (journal/decisions/store/three-hops.md).
  *
  * <p>A body's snapshot counts as its process's view, so a holder with shares in other groups needs those too, from its gateway. Just before it asks for the turn, and

@@ -72,7 +72,7 @@ final class Contention {
         return retries == null ? null : retries.onRun(attempt);
     }
 
-    /** Returns how the attempt is seen to lose, or null: to a call of this process, to what the view shows, or on a hot key. */
+    /** Returns how the attempt is seen to lose, or null: to a call of this process, to what the view shows, or on a key that is hot or has a queue. */
     @Nullable
     Foreseen foreseeLoss(Draft run, Submission attempt) {
         ShareKey busy = lines.obstacleOf(attempt);
@@ -83,8 +83,12 @@ final class Contention {
         if (overwritten != null) {
             return new Foreseen(overwritten, Cause.OVERWRITTEN);
         }
-        ShareKey hot = hasQueued() ? null : calls.hotKeyOf(attempt);
-        return hot == null ? null : new Foreseen(hot, Cause.RIVAL);
+        if (hasQueued()) {
+            return null;
+        }
+        ShareKey hot = calls.hotKeyOf(attempt);
+        ShareKey wanted = hot != null ? hot : calls.keyWithQueueOf(attempt);
+        return wanted == null ? null : new Foreseen(wanted, Cause.RIVAL);
     }
 
     /** Tells whether the rival may be this process's own commit, against which a turn would be wasted. */

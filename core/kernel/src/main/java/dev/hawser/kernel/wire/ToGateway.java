@@ -26,6 +26,7 @@ import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.values.KeyForm;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a process sends. Requests are numbered by the process, and each gets one reply or a {@code Failed}. */
 @Family(
@@ -496,9 +497,16 @@ public sealed interface ToGateway extends Message {
      * ms at most, and the next such message replaces it.
      *
      * @param through the view at which to stop, or 0 if that is not known yet
+     * @param awaited from version 12, asks for just one frame, as soon as that can hold this write
      */
     @Kind(140)
-    record KeepUp(long through) implements ToGateway {}
+    record KeepUp(long through, @OptionalField(1) @Nullable NextWrite awaited) implements ToGateway {
+        public static final int AWAITED_VERSION = 12;
+
+        public KeepUp(long through) {
+            this(through, null);
+        }
+    }
 
     /**
      * Says how much longer a call awaits the verdict on an attempt. A gateway that holds the attempt back then refuses it in time. Send it

@@ -26,6 +26,7 @@ import dev.hawser.kernel.values.KeyForm;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What a gateway sends. */
 @Family(Reader.PROCESS)
@@ -291,15 +292,34 @@ public sealed interface ToProcess extends Message {
         }
     }
 
+    /**
+     * From version 12, comes ahead of a grant or a denial while turns queue on keys of the share that are not hot, and a little longer. It
+     * holds for a second, or until the next. It may be ignored.
+     *
+     * @param keys a filter of the keys that have queues. An attempt that writes one without a turn would be held off
+     */
+    @Kind(142)
+    record Queues(int share, @Copied Slice keys) implements ToProcess {
+        public static final int FIRST_VERSION = 12;
+    }
+
     /** From version 11, tells a shortcut of its shares' new leader. It replaces the addresses of every {@code HotKey} in those shares. */
     @Kind(141)
     record NewLeader(List<Integer> shares, String gateway, List<String> followers) implements ToProcess {
         public static final int FIRST_VERSION = 11;
     }
 
-    /** Says that a turn on a hot key is next in line, so that the process can get its view up to date. A main session gets it from version 11. */
+    /**
+     * Says that a turn on a hot key is next in line, so that the process can get its view up to date. A main session gets it from version 11.
+     *
+     * @param awaited from version 12, the write that the turn is likely to wait for
+     */
     @Kind(20)
-    record TurnIsNext() implements ToProcess {}
+    record TurnIsNext(@OptionalField(1) @Nullable NextWrite awaited) implements ToProcess {
+        public TurnIsNext() {
+            this(null);
+        }
+    }
 
     /**
      * Answers {@code AskExcerpt}. Unlike a frame, it takes each share as far as that share is closed, and does not move the

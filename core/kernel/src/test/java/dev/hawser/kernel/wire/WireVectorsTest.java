@@ -19,6 +19,7 @@ import dev.hawser.kernel.history.HistoryPosition;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyFilter;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
@@ -183,6 +184,7 @@ class WireVectorsTest {
         messages.put("askExcerpt", new ToGateway.AskExcerpt(TIME));
         messages.put("hurry", new ToGateway.Hurry(TIME));
         messages.put("keepUp", new ToGateway.KeepUp(TIME));
+        messages.put("keepUpWithAWrite", new ToGateway.KeepUp(0, new NextWrite(7, KEY, TIME)));
         messages.put("waited", new ToGateway.Waited(ID, 1500));
         messages.put("receipt", new ToGateway.Receipt(70_000));
         messages.put("adopt", new ToGateway.Adopt(5, ID, -7));
@@ -235,6 +237,8 @@ class WireVectorsTest {
         messages.put("newLeader", new ToProcess.NewLeader(List.of(7), "b:1", List.of("c:1")));
         messages.put("turnGrantedAt", new ToProcess.TurnGrantedAt(ID, 2, 9, 1_000_000, TIME));
         messages.put("turnIsNext", new ToProcess.TurnIsNext());
+        messages.put("turnIsNextAfterAWrite", new ToProcess.TurnIsNext(new NextWrite(7, KEY, TIME)));
+        messages.put("queues", new ToProcess.Queues(7, KeyFilter.of(List.of(KEY, Key.RESERVED.plusLong(-2)))));
         messages.put("excerpt", new ToProcess.Excerpt(List.of(new ToProcess.Excerpt.Run(300, TIME, entries))));
         messages.put("goodbye", new ToProcess.Goodbye(PROBLEM));
         messages.put("failed", new ToProcess.Failed(1, PROBLEM));

@@ -1,8 +1,10 @@
 package dev.hawser.server.peers;
 
+import dev.hawser.codegen.Wire.Copied;
 import dev.hawser.codegen.Wire.Family;
 import dev.hawser.codegen.Wire.Fixed;
 import dev.hawser.codegen.Wire.Kind;
+import dev.hawser.codegen.Wire.OptionalField;
 import dev.hawser.codegen.Wire.Reader;
 import dev.hawser.codegen.Wire.Via;
 import dev.hawser.kernel.bytes.ByteReader;
@@ -134,7 +136,7 @@ public sealed interface ToLane extends Message {
     @Kind(8)
     record TurnOver(TxId id, int request, int group) implements ToLane {}
 
-    /** The leader has the request, which need not be repeated while {@link TurnsKept} names the same epoch. */
+    /** The leader has the request, which has to wait or has been repeated. It need not be repeated while {@link TurnsKept} names the same epoch. */
     @Kind(125)
     record TurnQueued(
             TxId id,
@@ -151,9 +153,19 @@ public sealed interface ToLane extends Message {
     @Kind(5)
     record HotKey(TxId id, int leader, int share, Key key) implements ToLane {}
 
-    /** The turn is next in line, as the one ahead of it has been granted. It is only a hint, and is not repeated. */
+    /** From version 12, names the keys of a share that have queues, as {@code ToProcess.Queues} does. It is only a hint. */
+    @Kind(127)
+    record Queues(int share, @Copied Slice keys) implements ToLane {
+        public static final int FIRST_VERSION = 12;
+    }
+
+    /**
+     * The turn is next in line, as the one ahead of it has been granted. It is only a hint, and is not repeated.
+     *
+     * @param after from version 12, the time of that grant, after which its holder will write
+     */
     @Kind(4)
-    record TurnIsNext(TxId id) implements ToLane {}
+    record TurnIsNext(TxId id, @OptionalField(1) long after) implements ToLane {}
 
     /** The turn waits only for attempts that are on their way into the log. It is only a hint, and is not repeated. */
     @Kind(60)

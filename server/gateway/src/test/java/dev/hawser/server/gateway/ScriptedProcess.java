@@ -106,11 +106,16 @@ final class ScriptedProcess extends LocalProcess {
 
     /** Starts one more session, with the copies and the view of this one. */
     ScriptedProcess fork(ToGateway.Hello.Role role) {
+        return fork(role, ToGateway.VERSION);
+    }
+
+    ScriptedProcess fork(ToGateway.Hello.Role role, int newestVersion) {
         var next = new ScriptedProcess(scene);
         next.view = view;
         copies.forEach((share, copy) -> next.copies.put(share, new TreeMap<>(copy)));
         next.post(new ToGateway.Hello(
                         ToGateway.VERSION, ScriptedCatalog.CLUSTER, "", view, List.copyOf(copies.keySet()), role)
+                .speakingUpTo(newestVersion)
                 .encode());
         return next;
     }

@@ -6,9 +6,11 @@ import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.kernel.wire.NextWrite;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.kernel.wire.Versions;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Grant;
 import dev.hawser.server.gateway.access.Identity;
@@ -89,6 +91,41 @@ class ShortcutSessionTest {
 
         shortcut.takeOne(ToProcess.TurnGranted.class);
         assertThat(shortcut.entryTimes).containsExactly(latest);
+    }
+
+    @Test
+    void aProcessThatNamesAWriteGetsOneFrameAsSoonAsThatHoldsIt() {
+        long former = scene.first.commit(yard, Scene.add("k", 1));
+        scene.runMillis(100);
+        shortcut.say(new ToGateway.Have(main.view));
+        shortcut.say(new ToGateway.KeepUp(
+                0, new NextWrite(yard.id(), Scene.add("k", 1).key(), former)));
+
+        for (String key : List.of("other", "other", "k", "other", "k")) {
+            scene.first.commit(yard, Scene.add(key, 1));
+            scene.runMillis(2);
+        }
+
+        assertThat(shortcut.take(ToProcess.FrameEnd.class)).hasSize(1);
+        assertThat(shortcut.entryTimes).hasSize(3);
+    }
+
+    @Test
+    void aTurnThatIsNextGetsNoFrameUntilItsProcessHasToldItsView() {
+        ScriptedProcess answering = main.fork(ToGateway.Hello.Role.SHORTCUT, Versions.CLIENT.newest());
+        scene.runMillis(100);
+        TxId id = ask(answering);
+        scene.first.tell(new ToLane.HotKey(id, 1, yard.id(), HOT));
+        long earlier = scene.first.commit(yard, Scene.add("k", 1));
+        scene.first.tell(new ToLane.TurnIsNext(id, earlier));
+        long latest = scene.first.commit(yard, Scene.add("k", 1));
+        scene.first.tell(new ToLane.TurnReady(id, 1, 1, latest));
+        assertThat(answering.takeOne(ToProcess.TurnGrantedAt.class).view()).isEqualTo(latest);
+
+        answering.say(new ToGateway.Have(earlier));
+
+        answering.takeOne(ToProcess.TurnGranted.class);
+        assertThat(answering.entryTimes).containsExactly(latest);
     }
 
     @Test

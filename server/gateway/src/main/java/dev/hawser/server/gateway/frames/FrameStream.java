@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.ResumePoint;
+import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.kernel.wire.ToProcess.FrameEnd;
 import dev.hawser.server.directory.ShareEntry;
@@ -287,8 +288,8 @@ public final class FrameStream {
     }
 
     /** See {@link KeepingUp}. The time is the process's own, so no group is asked for it. */
-    public void keepUp(long through) {
-        keepingUp.start(through);
+    public void keepUp(ToGateway.KeepUp request) {
+        keepingUp.start(request);
     }
 
     /** Tells whether the hub lacks some of the session's shares up to the time. */
@@ -314,6 +315,11 @@ public final class FrameStream {
         }
         hurry(time);
         return afterFrames.add(time, task);
+    }
+
+    /** See {@link dev.hawser.server.gateway.lane.Caller#afterClosed}. */
+    public Timer afterClosed(long time, Runnable task) {
+        return keepingUp.afterClosed(time, task);
     }
 
     /** Goes on with whatever has waited for the process's receipt. */

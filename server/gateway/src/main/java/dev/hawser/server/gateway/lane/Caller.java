@@ -2,6 +2,7 @@ package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
+import dev.hawser.kernel.wire.NextWrite;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.directory.ShareEntry;
 import dev.hawser.server.gateway.access.Identity;
@@ -28,6 +29,9 @@ public interface Caller {
     /** Has a hint go out with the grant that follows it. */
     void hint(ToProcess.HotKey hint, boolean isLedHere);
 
+    /** Passes on news of queues, if the process can read them. */
+    void tellOfQueues(ToProcess.Queues news);
+
     /** Has the session's groups close the time of a commit that is about to be confirmed. The time must be a server's. */
     void expectCommitAt(long time);
 
@@ -43,17 +47,17 @@ public interface Caller {
     /** Hurries a frame that reaches the time, and runs the task right after it, or within this call if it has been sent. */
     Timer afterFrame(long time, Runnable task);
 
+    /** Runs the task once a frame could reach the time, and never within this call. */
+    Timer afterClosed(long time, Runnable task);
+
     /** Tells whether the group has closed the time, and one of the session's shares in some other group has not. */
     boolean isBehindOnlyOutside(int group, long time);
 
-    /** Passes on that the session's turn is next in line, if the process has a use for that. */
-    void onTurnIsNext();
+    /** Passes on that the session's turn is next in line, if the process has a use for that, and tells whether it will answer. */
+    boolean onTurnIsNext(@Nullable NextWrite awaited);
 
-    /** Returns for how long the process has sent nothing since it was told that a turn is next, or 0 if it owes no answer. */
-    long unansweredNoticeMicros();
-
-    /** Tells of a turn whose frame cannot be made yet, if the process may get its view sooner from elsewhere. */
-    void grantAhead(ToProcess.TurnGrantedAt grant);
+    /** Tells of a turn whose frame is held back or cannot be made yet, if the process may get its view sooner from elsewhere. */
+    void grantAhead(ToProcess.TurnGrantedAt grant, boolean isFrameHeldBack);
 
     /** Sends all that the process lacks while the last holder's attempt is replicated, so that the grant need carry little more than that. */
     void onTurnIsNear();

@@ -257,6 +257,8 @@ public final class Lane {
             services.turns().onHotKey(hot.id(), hintOf(hot), hot.leader() == courier.self());
         } else if (message instanceof ToLane.TurnIsNext next) {
             services.turns().take(next);
+        } else if (message instanceof ToLane.Queues news) {
+            services.turns().take(news);
         } else if (message instanceof ToLane.TurnIsNear near) {
             services.turns().take(near);
         } else if (message instanceof ToLane.TurnPutOff putOff) {

@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.runtime.Timer;
 import dev.hawser.kernel.wire.Bookmark;
 import dev.hawser.kernel.wire.Message;
+import dev.hawser.kernel.wire.NextWrite;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.Problem.Code;
 import dev.hawser.kernel.wire.ToGateway;
@@ -74,8 +75,6 @@ final class Session implements Caller, Fetches.Reader {
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long announcedSilenceMicros;
     private long promptAgainAtMicros = Long.MIN_VALUE;
-    private long noticeAtMicros;
-    private boolean owesAnswer;
     private boolean lacksShares;
     private List<String> outOfTouchTold = List.of();
     private boolean renewing;
@@ -147,7 +146,7 @@ final class Session implements Caller, Fetches.Reader {
 
     /** Takes a message that came in so many bytes. */
     void take(ToGateway message, int bytes) {
-        owesAnswer = false;
+        turnTaker.onHeard();
         if (message instanceof ToGateway.Submit submit) {
             submit(submit, bytes);
         } else if (message instanceof ToGateway.AskTurn ask) {
@@ -187,7 +186,7 @@ final class Session implements Caller, Fetches.Reader {
             // Groups are asked to close the time, and nothing that a process sends may advance theirs.
             frames.hurry(Math.min(hurry.time(), services.routes().clock().now()));
         } else if (message instanceof ToGateway.KeepUp keepUp) {
-            frames.keepUp(keepUp.through() == 0 ? Long.MAX_VALUE : keepUp.through());
+            frames.keepUp(keepUp);
         } else if (message instanceof ToGateway.Waited waited) {
             services.turns().take(turnTaker, waited);
         } else if (message instanceof ToGateway.Leave) {
@@ -535,6 +534,8 @@ final class Session implements Caller, Fetches.Reader {
         } else if (message instanceof ToProcess.Denied denied && denied.denial().reason() == Denial.Reason.QUOTA) {
             outlet.send(QuotaDenials.explained(denied, services.catalog(), outlet.speaks(Quotas.FIRST_VERSION)));
             return;
+        } else if (message instanceof ToProcess.Denied denied) {
+            services.turns().onDenial(turnTaker, denied.denial());
         }
         outlet.send(message);
     }
@@ -557,6 +558,13 @@ final class Session implements Caller, Fetches.Reader {
         }
         outlet.sendWithNext(
                 isLedHere && !shortcut ? new ToProcess.HotKey(hint.share(), hint.key(), "", hint.followers()) : hint);
+    }
+
+    @Override
+    public void tellOfQueues(ToProcess.Queues news) {
+        if (outlet.speaks(ToProcess.Queues.FIRST_VERSION)) {
+            send(news);
+        }
     }
 
     @Override
@@ -586,30 +594,28 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
+    public Timer afterClosed(long time, Runnable task) {
+        return frames.afterClosed(time, task);
+    }
+
+    @Override
     public boolean isBehindOnlyOutside(int group, long time) {
         return frames.shares().isBehindOnlyOutside(group, time);
     }
 
     @Override
-    public void onTurnIsNext() {
+    public boolean onTurnIsNext(@Nullable NextWrite awaited) {
         boolean isCurrent = outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION);
         if (shortcut || isCurrent) {
-            send(new ToProcess.TurnIsNext());
+            send(new ToProcess.TurnIsNext(outlet.speaks(ToGateway.KeepUp.AWAITED_VERSION) ? awaited : null));
         }
-        if (shortcut && isCurrent && !owesAnswer) {
-            owesAnswer = true;
-            noticeAtMicros = services.routes().loop().nowMicros();
-        }
+        return shortcut && isCurrent;
     }
 
     @Override
-    public long unansweredNoticeMicros() {
-        return owesAnswer ? services.routes().loop().nowMicros() - noticeAtMicros : 0;
-    }
-
-    @Override
-    public void grantAhead(ToProcess.TurnGrantedAt grant) {
-        if (outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION) && frames.awaitsFeed(grant.view())) {
+    public void grantAhead(ToProcess.TurnGrantedAt grant, boolean isFrameHeldBack) {
+        if (outlet.speaks(ToProcess.TurnGrantedAt.FIRST_VERSION)
+                && (isFrameHeldBack || frames.awaitsFeed(grant.view()))) {
             send(grant);
         }
     }

@@ -3,6 +3,8 @@ package dev.hawser.server.gateway.turns;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A session that asks for turns, with its part of the lane's room for them. */
@@ -21,6 +23,12 @@ public final class TurnTaker {
     /** The request that goes with the session's next attempt. */
     ToGateway.@Nullable AskTurnIfDenied askIfDenied;
 
+    /** Its turns that have said that they are next, since the process last sent anything. */
+    final Set<Turn> awaitingAnswer = new LinkedHashSet<>(0);
+
+    /** See {@link KnownQueues}. */
+    long lastQueueNews;
+
     boolean hasMissedOldRank;
     private boolean readerTurnTaken;
     private long restsUntilMicros = Long.MIN_VALUE;
@@ -29,6 +37,15 @@ public final class TurnTaker {
         this.caller = caller;
         this.account = account;
         this.isShortcut = isShortcut;
+    }
+
+    /** Hears that the process has sent something. */
+    public void onHeard() {
+        while (!awaitingAnswer.isEmpty()) {
+            Turn turn = awaitingAnswer.iterator().next();
+            awaitingAnswer.remove(turn);
+            turn.onAnswer();
+        }
     }
 
     /**

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.turns;
 
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.ToGateway;
@@ -50,6 +51,7 @@ public final class Turns {
     private final Budget budget;
     private final SeniorReaders seniorReaders;
     private final Map<TxId, Turn> turns = new LinkedHashMap<>();
+    private final KnownQueues queues = new KnownQueues();
     private long keepsAtMicros = Long.MIN_VALUE;
 
     public Turns(
@@ -155,7 +157,7 @@ public final class Turns {
         }
         var terms = new Turn.Terms(
                 firstRank, leaseMicros, limitMicros, untilMicros, mayDraw, label, bytes, heldBytes, asReader);
-        var turn = new Turn(routes, counts, taker, ask, terms, claimsByGroup, ended -> {
+        var turn = new Turn(routes, counts, queues, taker, ask, terms, claimsByGroup, ended -> {
             turns.remove(ended.id);
             pass.giveBack(ended.mostCostMicros(), routes.loop().nowMicros());
             if (!asReader && ended.isWaiting()) {
@@ -217,21 +219,32 @@ public final class Turns {
         Turn turn = turns.get(id);
         if (turn != null) {
             turn.taker.caller.hint(hint, isLedHere);
-            turn.markHot();
+            turn.markHot(hint);
+        }
+    }
+
+    public void take(ToLane.Queues news) {
+        queues.take(news);
+    }
+
+    /** Hears that the session is about to be told of a denial. */
+    public void onDenial(TurnTaker taker, Denial denial) {
+        if (denial.reason().isRival()) {
+            queues.tell(taker, denial.share());
         }
     }
 
     public void take(ToLane.TurnIsNext next) {
         Turn turn = turns.get(next.id());
         if (turn != null) {
-            turn.onNext();
+            turn.onNext(next);
         }
     }
 
     public void take(ToLane.TurnIsNear near) {
         Turn turn = turns.get(near.id());
         if (turn != null) {
-            turn.taker.caller.onTurnIsNear();
+            turn.onNear();
         }
     }
 
@@ -279,6 +292,7 @@ public final class Turns {
     public void tick() {
         long nowMicros = routes.loop().nowMicros();
         seniorReaders.forgetRested(nowMicros);
+        queues.tick();
         List.copyOf(turns.values()).forEach(turn -> turn.tick(nowMicros));
         if (nowMicros >= keepsAtMicros) {
             keepsAtMicros = nowMicros + routes.silence().resendMicros();

@@ -116,6 +116,7 @@ final class AttemptScheduler implements Bundles.Host {
 
     @Override
     public void onLost(Mailbox lane, AttemptId attempt, Author author, Vote.No no) {
+        turns.onDenial(lane, no.denial());
         voteRoutes.send(lane, voted(attempt, no));
         hotObjects.lost(no.denial(), author.label());
     }
@@ -417,6 +418,9 @@ final class AttemptScheduler implements Bundles.Host {
         }
         ToLane.Voted voted = voted(request.id, vote);
         for (Mailbox lane : request.lanes) {
+            if (vote instanceof Vote.No no) {
+                turns.onDenial(lane, no.denial());
+            }
             if (request.isRepeat) {
                 voteRoutes.sendDirectly(lane, voted);
             } else {

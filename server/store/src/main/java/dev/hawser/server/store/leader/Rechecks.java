@@ -40,7 +40,7 @@ final class Rechecks {
 
     /** A recheck looks at all that waits for other groups, so one for each message of a burst would take the square of the load. */
     void runAfterMessages() {
-        if (context.nowMicros() < restsUntilMicros) {
+        if (context.nowMicros() < restsUntilMicros && !turns.isHotTurnDue()) {
             runSoon();
         } else if (!isPosted) {
             isPosted = true;

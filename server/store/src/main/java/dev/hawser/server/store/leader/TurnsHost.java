@@ -1,6 +1,7 @@
 package dev.hawser.server.store.leader;
 
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.meters.Trace;
@@ -65,16 +66,28 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
     }
 
     @Override
-    public void onRepeat(Mailbox lane, ToGroup.QueueForTurn request, long epoch) {
+    public void acknowledge(Mailbox lane, ToGroup.QueueForTurn request, long epoch) {
         var queued = new ToLane.TurnQueued(request.id(), request.request(), context.group(), request.rank(), epoch);
         context.courier().send(lane, queued);
     }
 
     @Override
-    public void onNext(Mailbox lane, TxId id) {
+    public boolean isHot(int share, Key key) {
+        return hotKeys.isHot(share, key, nowMicros());
+    }
+
+    @Override
+    public void onQueues(Mailbox lane, ToLane.Queues news) {
+        if (hasSwitched()) {
+            context.courier().send(lane, news);
+        }
+    }
+
+    @Override
+    public void onNext(Mailbox lane, TxId id, long time) {
         // Only a shortcut has a use for this, and those end on the leader's own server.
         if (lane.server() == context.courier().self()) {
-            context.courier().send(lane, new ToLane.TurnIsNext(id));
+            context.courier().send(lane, new ToLane.TurnIsNext(id, hasSwitched() ? Math.max(1, time) : 0));
         }
     }
 
@@ -103,6 +116,10 @@ record TurnsHost(GroupContext context, Decider decider, VoteRoutes voteRoutes, H
             context.courier().flush(lane);
             margins.onHotTurn();
         }
+    }
+
+    private boolean hasSwitched() {
+        return context.roster().clusterVersion() >= ToLane.Queues.FIRST_VERSION;
     }
 
     private ToLane.TurnReady readyAt(ToGroup.QueueForTurn request, long time) {

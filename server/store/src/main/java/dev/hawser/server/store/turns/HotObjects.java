@@ -9,12 +9,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 
 /** A rough count of where transactions lose, for operators. Counts halve now and then, so it shows the recent past. */
 public final class HotObjects {
     private static final int MAX_TRACKED = 1024;
-    private static final int MAX_CLAIMS_COUNTED = 8;
 
     private record Place(int share, Key key) {}
 
@@ -26,12 +24,12 @@ public final class HotObjects {
         }
     }
 
-    /** A request does not say on which of its claims the transaction has lost. That is most likely the one that was written last. */
-    public void queued(ToGroup.QueueForTurn request, ToLongFunction<Claim> lastWriteOf) {
-        request.claims().stream()
-                .limit(MAX_CLAIMS_COUNTED)
-                .max(Comparator.comparingLong(lastWriteOf))
-                .ifPresent(claim -> count(new Place(claim.share(), claim.span().from()), request.label()));
+    /** A request names first a key on which its transaction has lost, or would. */
+    public void queued(ToGroup.QueueForTurn request) {
+        if (!request.claims().isEmpty()) {
+            Claim first = request.claims().get(0);
+            count(new Place(first.share(), first.span().from()), request.label());
+        }
     }
 
     public void halve() {

@@ -36,7 +36,8 @@ final class Line {
             words = Arrays.copyOfRange(words, 2 * start, 2 * (start + tickets.length));
             start = 0;
         }
-        int index = countBefore(ticket.seniority);
+        boolean isYoungest = size == 0 || words[2 * (start + size - 1)] < ticket.seniority.rank();
+        int index = isYoungest ? size : countBefore(ticket.seniority);
         move(index, index + 1, size++ - index);
         tickets[start + index] = ticket;
         words[2 * (start + index)] = ticket.seniority.rank();

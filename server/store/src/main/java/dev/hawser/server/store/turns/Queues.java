@@ -1,6 +1,8 @@
 package dev.hawser.server.store.turns;
 
+import dev.hawser.server.store.turns.TurnClaims.Among;
 import dev.hawser.server.store.turns.TurnClaims.Query;
+import dev.hawser.server.store.turns.TurnClaims.Rival;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps each ticket in its place: behind an older one, at the front, or granted.
  *
- * <p>Writers of one key go strictly by age. Otherwise a ticket waits only for older ones that are at the front or granted,
+ * <p>Writers of one key go by age, unless the older waits in another share. Otherwise a ticket waits only for older ones that are at the front or granted,
  * and passes those that are themselves waiting. If it did not, one slow turn would hold up its neighbours, they theirs,
  * and so on through the share. Nobody starves: a ticket is never placed behind a younger one, and at the front it holds
  * off all who are younger.
@@ -21,16 +23,19 @@ final class Queues {
     /** All who wait directly for a ticket are placed anew when it leaves. Beyond so many, they line up by age. */
     private static final int MAX_ABREAST = 16;
 
-    private static final Query WRITERS = Query.all(Clash.BOTH_WRITE);
-    private static final Query ALL = Query.all(Clash.CONFLICT);
-    private static final Query AT_FRONT = new Query(Clash.CONFLICT, true, ticket -> !ticket.hasBeenGranted());
-    private static final Query LEADING = new Query(Clash.CONFLICT, true, ticket -> true);
+    private static final Query WRITERS = Query.holding(Clash.BOTH_WRITE);
+    private static final Query HOLDING = Query.holding(Clash.CONFLICT);
+    private static final Query AT_FRONT = new Query(Clash.CONFLICT, Among.LEADING, ticket -> !ticket.hasBeenGranted());
+    private static final Query LEADING = new Query(Clash.CONFLICT, Among.LEADING, ticket -> true);
 
     final TurnClaims claims = new TurnClaims();
     final SearchRations rations;
 
     /** The tickets whose turns may have come since they were last looked at. Some may have left the front since. */
     private final Deque<Ticket> due = new ArrayDeque<>();
+
+    /** The same for hot keys, which go first. */
+    private final Deque<Ticket> hotDue = new ArrayDeque<>();
 
     private int longTurns;
 
@@ -75,18 +80,23 @@ final class Queues {
     void wake(Ticket ticket) {
         if (!ticket.isDue && ticket.stage == Ticket.Stage.AT_FRONT) {
             ticket.isDue = true;
-            due.add(ticket);
+            (ticket.kind == TurnKind.ORDINARY ? due : hotDue).add(ticket);
         }
     }
 
+    boolean hasHotDue() {
+        return !hotDue.isEmpty();
+    }
+
     boolean hasDue() {
-        return !due.isEmpty();
+        return !due.isEmpty() || hasHotDue();
     }
 
     /** Returns the ticket at the front that was woken longest ago, or null. It needs no other look until it is woken again. */
     @Nullable
     Ticket takeDue() {
-        for (Ticket ticket = due.poll(); ticket != null; ticket = due.poll()) {
+        while (hasDue()) {
+            Ticket ticket = (hasHotDue() ? hotDue : due).remove();
             ticket.isDue = false;
             if (ticket.stage == Ticket.Stage.AT_FRONT) {
                 return ticket;
@@ -97,11 +107,11 @@ final class Queues {
 
     /** Returns a ticket with a claim that clashes with one of this one's, or null. */
     @Nullable
-    Ticket rivalOf(Ticket ticket, Query query, @Nullable Seniority limit) {
+    Rival rivalOf(Ticket ticket, Query query, @Nullable Seniority limit) {
         SearchRations.Search search = rations.begin(ticket.owner());
-        TurnClaims.Rival nearest = claims.nearest(ticket.footprint, query, limit, search);
+        Rival nearest = claims.nearest(ticket.footprint, query, limit, search);
         ticket.missedRivals |= search.brokeOff();
-        return nearest == null ? null : nearest.ticket();
+        return nearest;
     }
 
     private void takePlace(Ticket ticket) {
@@ -111,28 +121,29 @@ final class Queues {
     }
 
     private boolean queueBehindOlder(Ticket ticket) {
-        Ticket ahead = aheadOf(ticket);
+        Rival ahead = aheadOf(ticket);
         if (ahead == null) {
             return false;
         }
-        ahead.behind.add(ticket, 0);
-        ticket.ahead = ahead;
+        ahead.ticket().behind.add(ticket, 0);
+        ticket.ahead = ahead.ticket();
+        ticket.waitsIn = ahead.share();
         ticket.hasBeenBehind = true;
         moveTo(Ticket.Stage.BEHIND, ticket);
         return true;
     }
 
-    private @Nullable Ticket aheadOf(Ticket ticket) {
-        Ticket ahead = rivalOf(ticket, WRITERS, ticket.seniority);
+    private @Nullable Rival aheadOf(Ticket ticket) {
+        Rival ahead = rivalOf(ticket, WRITERS, ticket.seniority);
         if (ahead != null) {
             return ahead;
         }
         ahead = rivalOf(ticket, LEADING, ticket.seniority);
-        if (ahead != null && ahead.hasBeenGranted()) {
+        if (ahead != null && ahead.ticket().hasBeenGranted()) {
             ahead = Objects.requireNonNullElse(rivalOf(ticket, AT_FRONT, ticket.seniority), ahead);
         }
-        boolean crowded = ahead != null && ahead.behind.size() >= MAX_ABREAST;
-        return crowded ? rivalOf(ticket, ALL, ticket.seniority) : ahead;
+        boolean crowded = ahead != null && ahead.ticket().behind.size() >= MAX_ABREAST;
+        return crowded ? rivalOf(ticket, HOLDING, ticket.seniority) : ahead;
     }
 
     private void moveTo(Ticket.Stage stage, Ticket ticket) {

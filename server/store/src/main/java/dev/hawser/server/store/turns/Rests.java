@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Rests {
     private static final double SMOOTHING = 1.0 / 4;
 
+    /** A look at all who wait would make each turn dearer as the queue grows. */
+    private static final int MOST_RIVALS_SEEN = 16;
+
     private final long lapseMicros;
     private final StoreSettings settings;
     private final Queues queues;
@@ -131,18 +134,15 @@ final class Rests {
             return null;
         }
         Set<Claim> wanted = new LinkedHashSet<>();
-        List<Ticket> quick = new ArrayList<>();
+        long quickLeaseMicros = Long.MAX_VALUE;
         SearchRations.Search search = queues.rations.begin(holder.owner());
         for (Claim claim : holder.claims()) {
-            // The test passes none, so that it is shown all.
-            var everyRival = new TurnClaims.Query(Clash.CONFLICT, false, waiter -> {
+            for (Ticket waiter : youngestRivalsFor(claim, search)) {
                 if (isSlow(holder, leaseOf(waiter)) && heldMicros > leaseOf(waiter)) {
                     wanted.add(new Claim(claim.share(), claim.span(), Claim.Mode.WRITE));
-                    quick.add(waiter);
+                    quickLeaseMicros = Math.min(quickLeaseMicros, leaseOf(waiter));
                 }
-                return false;
-            });
-            queues.claims.nearest(queues.claims.footprintOf(List.of(claim)), everyRival, null, search);
+            }
         }
         if (wanted.isEmpty()) {
             return null;
@@ -150,9 +150,19 @@ final class Rests {
         Claim first = wanted.iterator().next();
         var cause = new SlowHolder(
                 first.share(), first.span().from(), holder.request.label(), holder.lane.mailbox.server(), heldMicros);
-        long quickLeaseMicros = quick.stream().mapToLong(Rests::leaseOf).min().orElseThrow();
         long endsAtMicros = nowMicros + settings.restFactor() * heldMicros;
         return new Rest(restsBegun, cause, List.copyOf(wanted), quickLeaseMicros, nowMicros, endsAtMicros);
+    }
+
+    /** A quick ticket begins as the youngest, so a slow turn soon ends while it is among these. */
+    private List<Ticket> youngestRivalsFor(Claim claim, SearchRations.Search search) {
+        List<Ticket> rivals = new ArrayList<>();
+        var untilEnough = new TurnClaims.Query(Clash.CONFLICT, TurnClaims.Among.ALL, rival -> {
+            rivals.add(rival);
+            return rivals.size() >= MOST_RIVALS_SEEN;
+        });
+        queues.claims.nearest(queues.claims.footprintOf(List.of(claim)), untilEnough, null, search);
+        return rivals;
     }
 
     /** A rest makes up for a slow turn, so it does not stop those who are quick beside that turn, even if others are quicker still. */

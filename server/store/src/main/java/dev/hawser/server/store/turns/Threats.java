@@ -34,7 +34,7 @@ final class Threats {
     }
 
     private static Query among(boolean onlyGranted, Clash clash) {
-        return onlyGranted ? Query.granted(clash, ticket -> true) : Query.all(clash);
+        return onlyGranted ? Query.granted(clash, ticket -> true) : Query.holding(clash);
     }
 
     /**

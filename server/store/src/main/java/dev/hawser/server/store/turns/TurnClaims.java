@@ -13,23 +13,33 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the tickets in the queues claim. Each claimed key has a <em>spot</em>, with a line of all who claim it, and one of those among them that
  * <em>lead</em>: are at the front or granted. A ticket finds its spots once, when it joins, and is moved and compared without another look-up.
  *
+ * <p>A ticket that waits behind another holds its keys only in the share where it waits. That may take seconds, and would spread to all
+ * the shares that it touches. But a key that many claim has a <em>queue</em>, in which all count.
+ *
  * <p>Turns are only advice, so the keys of a share that hash alike are taken for one. Ranges are few, and are kept in {@link ClaimTable}s.
  */
 final class TurnClaims {
-    private static final int SLOTS = 2_048;
+    /** So many claims on a key are a queue. */
+    static final int QUEUE = 4;
+
+    private static final int SLOTS = 1 << 14;
+    private static final int SHARE_SPREAD = 0x9E3779B9;
 
     /** A ticket with a claim that clashes, and a key on which it does. */
     record Rival(Ticket ticket, int share, Key key) {}
@@ -52,6 +62,9 @@ final class TurnClaims {
     private static final class OfShare {
         /** By hash. Unlike an {@link IntMap}, it stays quick though a client chooses hashes that crowd it. */
         final Map<Integer, Spot> spots = new HashMap<>();
+
+        /** Those that have queues. */
+        final Set<Spot> queues = new LinkedHashSet<>(0);
 
         /** The same in order, from when a range is first asked about. Most shares never see one. */
         @Nullable
@@ -92,8 +105,10 @@ final class TurnClaims {
 
     private final IntMap<OfShare> shares = new IntMap<>();
 
-    /** Nearly every key of every attempt is looked up in vain, and ends here. */
     private final int[] spotsBySlot = new int[SLOTS];
+
+    /** Has a bit for each slot with a spot. Nearly every key of every attempt is looked up in vain and ends here, so it must stay in the cache. */
+    private final long[] usedSlots = new long[SLOTS / Long.SIZE];
 
     private final ClaimTable<Seniority> allRanges = newTable();
     private final ClaimTable<Seniority> leadingRanges = newTable();
@@ -107,6 +122,9 @@ final class TurnClaims {
         ticket.footprint = own;
         for (int i = 0; i < own.spotCount; i++) {
             own.spots[i].all.add(ticket, own.modes[i]);
+            if (own.spots[i].all.size() == QUEUE) {
+                shareOf(own.spots[i]).queues.add(own.spots[i]);
+            }
         }
         if (!own.ranges.isEmpty()) {
             allRanges.add(own.ranges, ticket.seniority);
@@ -121,6 +139,8 @@ final class TurnClaims {
             own.spots[i].all.remove(ticket);
             if (own.spots[i].all.size() == 0) {
                 forget(own.spots[i]);
+            } else if (own.spots[i].all.size() == QUEUE - 1) {
+                shareOf(own.spots[i]).queues.remove(own.spots[i]);
             }
         }
         if (!own.ranges.isEmpty()) {
@@ -146,6 +166,25 @@ final class TurnClaims {
         if (!own.ranges.isEmpty()) {
             leadingRanges.remove(own.ranges, ticket.seniority);
         }
+    }
+
+    boolean hasQueuesIn(int id) {
+        OfShare share = shares.get(id);
+        return share != null && !share.queues.isEmpty();
+    }
+
+    /** Returns the share's keys that have queues of at least so many, those that have had a queue for longest first. */
+    Stream<Key> queuesIn(int id, int length) {
+        OfShare share = shares.get(id);
+        return share == null
+                ? Stream.empty()
+                : share.queues.stream()
+                        .filter(spot -> spot.all.size() >= length)
+                        .map(spot -> spot.key);
+    }
+
+    private OfShare shareOf(Spot spot) {
+        return Objects.requireNonNull(shares.get(spot.share));
     }
 
     /** Tells whether comparing the claims with all ranges takes no more than one attempt may. */
@@ -187,18 +226,26 @@ final class TurnClaims {
     }
 
     private @Nullable Spot spotAt(int id, int hash) {
-        OfShare share = spotsBySlot[slotOf(id, hash)] == 0 ? null : shares.get(id);
+        int slot = slotOf(id, hash);
+        OfShare share = (usedSlots[slot / Long.SIZE] & (1L << slot)) == 0 ? null : shares.get(id);
         return share == null ? null : share.spots.get(hash);
     }
 
     private static int slotOf(int share, int hash) {
-        return (hash + share) & (SLOTS - 1);
+        return (hash + share * SHARE_SPREAD) & (SLOTS - 1);
+    }
+
+    private void count(Spot spot, int change) {
+        int slot = slotOf(spot.share, spot.key.hashCode());
+        boolean wasUsed = spotsBySlot[slot] > 0;
+        spotsBySlot[slot] += change;
+        usedSlots[slot / Long.SIZE] ^= wasUsed == spotsBySlot[slot] > 0 ? 0 : 1L << slot;
     }
 
     private Spot makeSpot(int id, Key key) {
         OfShare share = shares.computeIfAbsent(id, unused -> new OfShare());
         var spot = new Spot(id, key);
-        spotsBySlot[slotOf(id, key.hashCode())]++;
+        count(spot, 1);
         share.spots.put(key.hashCode(), spot);
         if (share.ordered != null) {
             share.ordered.put(key, spot);
@@ -207,8 +254,8 @@ final class TurnClaims {
     }
 
     private void forget(Spot spot) {
-        OfShare share = Objects.requireNonNull(shares.get(spot.share));
-        spotsBySlot[slotOf(spot.share, spot.key.hashCode())]--;
+        OfShare share = shareOf(spot);
+        count(spot, -1);
         share.spots.remove(spot.key.hashCode());
         if (share.spots.isEmpty()) {
             shares.remove(spot.share);
@@ -252,7 +299,7 @@ final class TurnClaims {
         if ((shares.isEmpty() && allRanges.isEmpty()) || !search.takeFor(own.spots.length)) {
             return null;
         }
-        ClaimTable<Seniority> ranges = query.amongLeading ? leadingRanges : allRanges;
+        ClaimTable<Seniority> ranges = query.among == Among.LEADING ? leadingRanges : allRanges;
         Rival nearest = ranges.isEmpty() ? null : nearestRange(ranges, own, query, limit, search);
         if (search.brokeOff()) {
             return nearest;
@@ -266,14 +313,22 @@ final class TurnClaims {
         return nearest;
     }
 
+    /** Whose claims count. */
+    enum Among {
+        LEADING,
+        /** All but those who wait in another share, and claim a key without a queue here. */
+        HOLDING,
+        ALL
+    }
+
     /** What to look for. */
-    record Query(Clash clash, boolean amongLeading, Predicate<Ticket> test) {
-        static Query all(Clash clash) {
-            return new Query(clash, false, ticket -> true);
+    record Query(Clash clash, Among among, Predicate<Ticket> test) {
+        static Query holding(Clash clash) {
+            return new Query(clash, Among.HOLDING, ticket -> true);
         }
 
         static Query granted(Clash clash, Predicate<Ticket> test) {
-            return new Query(clash, true, ticket -> ticket.hasBeenGranted() && test.test(ticket));
+            return new Query(clash, Among.LEADING, ticket -> ticket.hasBeenGranted() && test.test(ticket));
         }
     }
 
@@ -288,9 +343,12 @@ final class TurnClaims {
         if (clashing == 0) {
             return nearest;
         }
-        Line line = query.amongLeading ? spot.leading : spot.all;
+        Line line = query.among == Among.LEADING ? spot.leading : spot.all;
+        boolean countsAll = query.among != Among.HOLDING || line.size() >= QUEUE;
         for (int i = (limit == null ? line.size() : line.countBefore(limit)) - 1; i >= 0 && search.take(1); i--) {
-            if ((line.modesAt(i) & clashing) != 0 && query.test.test(line.get(i))) {
+            if ((line.modesAt(i) & clashing) != 0
+                    && (countsAll || line.get(i).holdsKeysIn(spot.share))
+                    && query.test.test(line.get(i))) {
                 return isNearer(line.get(i), nearest) ? new Rival(line.get(i), spot.share, spot.key) : nearest;
             }
         }

@@ -8,7 +8,7 @@
  *       such reruns win, and they hold nobody off (journal/decisions/client/a-second-try.md).
  *   <li><b>Take turns.</b> Any other loser asks for a <b>turn</b> on the keys and ranges that it used, and
  *       on no others. Its <b>rank</b> is the time at which a gateway first saw it, so all groups order turns alike and
- *       none can deadlock. A leader grants turns oldest first, once the earlier attempts on those keys are decided, and
+ *       none can deadlock. A call on a key that is hot, or that has a queue ({@code QueueNews}), asks without losing first. A leader grants turns oldest first, once the earlier attempts on those keys are decided, and
  *       holds off younger attempts that would spoil them. A grant names the time of the last write that the holder must
  *       see, and can travel while that write is replicated (journal/decisions/store/three-hops.md). The gateway joins the grants of the turn's groups and
  *       attaches a frame with the latest writes. The holder runs its body again and commits. Turns are advice in a

@@ -10,6 +10,7 @@ import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.server.peers.ToGroup;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HotKeysTest {
@@ -34,6 +35,19 @@ class HotKeysTest {
         for (int turn = 0; turn < 10_000; turn++) {
             assertThat(requestAfter(1, turn, "entry" + random.nextInt(256))).isEmpty();
         }
+    }
+
+    @Test
+    void aBurstOfRequestsThatWereHeldUpMakesOnlyAFewKeysHotAndTheBusiestAmongThem() {
+        var random = new Random(1);
+        for (int turn = 0; turn < 10_000; turn++) {
+            requestAfter(0, turn, turn > 5_000 && turn % 20 == 0 ? "header" : "entry" + random.nextInt(256));
+        }
+
+        assertThat(requestAfter(0, -1, "header")).isNotEmpty();
+        assertThat(IntStream.range(0, 256)
+                        .filter(entry -> !requestAfter(0, -1, "entry" + entry).isEmpty()))
+                .hasSizeLessThan(20);
     }
 
     @Test

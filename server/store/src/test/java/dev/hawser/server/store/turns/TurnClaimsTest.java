@@ -35,10 +35,12 @@ class TurnClaimsTest {
             Ticket asking = newTicket(step);
             Clash clash = Clash.values()[random.nextInt(Clash.values().length)];
             var query = new TurnClaims.Query(
-                    clash, random.nextBoolean(), ticket -> ticket.request.id().birth() % 5 != 0);
+                    clash,
+                    TurnClaims.Among.values()[2 * random.nextInt(2)],
+                    ticket -> ticket.request.id().birth() % 5 != 0);
             Seniority limit = random.nextBoolean() ? null : asking.seniority;
             Ticket expected = tickets.stream()
-                    .filter(other -> !query.amongLeading() || leading.contains(other))
+                    .filter(other -> query.among() == TurnClaims.Among.ALL || leading.contains(other))
                     .filter(other -> limit == null || other.seniority.compareTo(limit) < 0)
                     .filter(other -> query.test().test(other) && clashes(clash, asking, other))
                     .max(Comparator.comparing(other -> other.seniority))

@@ -3,9 +3,12 @@ package dev.hawser.server.store.turns;
 import static dev.hawser.server.store.safety.ScriptedGroup.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyFilter;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.runtime.Micros;
@@ -14,6 +17,7 @@ import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.replication.world.Mailbox;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.peers.ToGroup.QueueForTurn.Scope;
+import dev.hawser.server.peers.ToLane;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.server.store.log.Command;
 import dev.hawser.server.store.safety.ScriptedGroup;
@@ -36,6 +40,8 @@ class TurnsTest {
     private final List<TxId> granted = new ArrayList<>();
     private final List<TxId> next = new ArrayList<>();
     private final List<TxId> overdue = new ArrayList<>();
+    private final List<TxId> acknowledged = new ArrayList<>();
+    private final List<Slice> news = new ArrayList<>();
     private TurnKind kind = TurnKind.ORDINARY;
     private long unappliedWrite;
     private boolean mayGrantAhead;
@@ -74,12 +80,22 @@ class TurnsTest {
         }
 
         @Override
+        public void acknowledge(Mailbox lane, ToGroup.QueueForTurn request, long epoch) {
+            acknowledged.add(request.id());
+        }
+
+        @Override
+        public void onQueues(Mailbox lane, ToLane.Queues queues) {
+            news.add(queues.keys());
+        }
+
+        @Override
         public void onOverdue(Mailbox lane, ToGroup.QueueForTurn request) {
             overdue.add(request.id());
         }
 
         @Override
-        public void onNext(Mailbox lane, TxId id) {
+        public void onNext(Mailbox lane, TxId id, long time) {
             next.add(id);
         }
     };
@@ -112,6 +128,74 @@ class TurnsTest {
         assertThat(turns.holdOff(group.attempt(put(OTHER)), false)).isNotNull();
         assertThat(turns.holdOff(group.attempt(put(Key.of("unrelated"))), false))
                 .isNull();
+    }
+
+    @Test
+    void aTicketHoldsItsKeysInAnotherShareOnlyOnceItsWaitIsOver() {
+        var busy = new Claim(99, HOT, Claim.Mode.WRITE);
+        Attempt holder = increment();
+        Attempt wide = group.attempt(OTHER, put(OTHER));
+        queue(holder, List.of(busy));
+        queue(wide, Stream.concat(Stream.of(busy), Claim.of(wide).stream()).toList());
+        assertThat(turns.holdOff(group.attempt(put(OTHER)), false)).isNull();
+        Attempt quiet = group.attempt(OTHER, put(OTHER));
+        queue(quiet);
+        assertThat(granted).containsExactly(holder.id(), quiet.id());
+
+        use(holder);
+        queue(group.attempt(OTHER, put(OTHER)));
+        use(quiet);
+
+        assertThat(granted).containsExactly(holder.id(), quiet.id(), wide.id());
+    }
+
+    @Test
+    void aRequestThatHasToWaitIsAcknowledgedBeforeItsLaneWouldRepeatIt() {
+        List<Attempt> all = Stream.generate(this::increment).limit(3).toList();
+        all.forEach(this::queue);
+        use(all.get(0));
+        use(all.get(1));
+
+        now += Silence.SHIPPED.tickMicros();
+        turns.tick();
+        now += Silence.SHIPPED.tickMicros();
+        turns.tick();
+
+        assertThat(acknowledged).containsExactly(all.get(2).id());
+    }
+
+    @Test
+    void aLaneHearsOnceOfTheKeysWithLongQueuesAndThenOfTheirEnd() {
+        List<Attempt> all = Stream.generate(this::increment).limit(20).toList();
+        all.forEach(this::queue);
+        assertThat(news).isEmpty();
+        var denial = new Denial(Denial.Reason.BLOCKED, all.get(0).parts().get(0).share(), HOT);
+        now += Micros.ofMillis(200);
+
+        turns.onDenial(lane, denial);
+        turns.onDenial(lane, denial);
+        assertThat(news)
+                .singleElement()
+                .matches(keys -> KeyFilter.mayHave(keys, HOT) && !KeyFilter.mayHave(keys, OTHER));
+
+        all.forEach(this::use);
+        now += Micros.ofMillis(200);
+        turns.onDenial(lane, denial);
+        now += Micros.ofSeconds(1);
+        turns.onDenial(lane, denial);
+        assertThat(news).hasSize(2).last().matches(keys -> keys.length() == 0);
+    }
+
+    @Test
+    void aSlowTurnCostsNoSearchThroughALongQueue() {
+        List<Attempt> all = Stream.generate(this::slow).limit(5_000).toList();
+
+        for (Attempt holder : all.subList(0, 20)) {
+            passTime(Micros.ofMillis(200));
+            use(holder);
+        }
+
+        assertThat(turns.rationedSteps()).isZero();
     }
 
     @Test

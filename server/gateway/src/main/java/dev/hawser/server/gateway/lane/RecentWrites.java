@@ -1,4 +1,4 @@
-package dev.hawser.server.gateway.turns;
+package dev.hawser.server.gateway.lane;
 
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.commit.Claim;
@@ -6,11 +6,10 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.LogEntry;
 import dev.hawser.server.gateway.hub.ShareWindow;
-import dev.hawser.server.gateway.lane.OpenShare;
 import java.util.List;
 
 /** Looks for writes to a turn's keys in a share's tail. A process could ask for this often, so the search is short, and may miss some. */
-final class RecentWrites {
+public final class RecentWrites {
     private static final int MAX_BYTES = 256 << 10;
 
     /** Those on which the transaction has lost come first. */
@@ -19,7 +18,7 @@ final class RecentWrites {
     private RecentWrites() {}
 
     /** Returns the time of the last write that it finds to what is claimed in the share, or the given time if it finds none after that. */
-    static long latest(OpenShare share, List<Claim> claims, long after) {
+    public static long latest(OpenShare share, List<Claim> claims, long after) {
         ShareWindow window = share.tap().tailWindow();
         if (window == null) {
             return after;
