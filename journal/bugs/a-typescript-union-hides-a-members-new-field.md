@@ -12,6 +12,6 @@ Reports: none. Harm: lost data. State: fixed.
 
 **What else was weighed.** Refusing only a put that drops a field of the same member would have kept more old programs running. But a delete beside a rebuilt copy loses the field too, and the refusal would depend on the data, and so come in production.
 
-**Cost.** Programs that replace or remove the records of a union must change their shape or their `knows`. A union's record is searched once more for its `$type` when it is read, and its put has a guard in place of a `Replace`. Other records pay one test of their layout, and over HTTP one search of their fields' names.
+**Cost.** Programs that replace or remove the records of a union must change their shape or their `knows`. A union's record is searched once more for its `$type` when it is read, and its put has a guard in place of a `Replace`. Other records pay one test of their layout, and over HTTP one search of their fields' names. In three alternating runs on a busy machine, decoding a union's record took 690, 700 and 1,340 ns, against 560 ns, and any other record 470 ns in both.
 
-**Test.** `unions.test.ts`, which tries every way for two members to share three names, the last test of `missing-fields.test.ts`, and `SealedRecordsTest`.
+**Test.** `unions.test.ts`, which tries every way for two members to share three names, the last test of `missing-fields.test.ts`, `SealedRecordsTest`, and a test of sealed types in `test_client.py`.

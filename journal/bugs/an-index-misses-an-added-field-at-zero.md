@@ -12,6 +12,6 @@ Reports: none. Harm: wrong answer. State: open.
 
 **What was tried.** An added field can no longer have another default, so only these values are missed. [The decision](../decisions/kernel/changed-records.md) has the options for the rest.
 
-**Why no default can be right.** `Stacked("X", 0)` with `@Added int tier` and `Stacked("X", null)` with `Integer tier` are stored as the same bytes, and an entry from before the field is a third with them. One program reads that entry as 0 and another as null, both rightly, and at the same time during a deployment. Their lookups of 0 are the same request, as `find` names no type, and need opposite answers. So nothing that writers or servers keep can serve both, a writer's note of its added fields included. What remains is to refuse both, which stops correct programs with no way out, or to add a way for the finder or the index to say what a missing field means. That is a new feature, and was not built.
+**Why no default can be right.** `Stacked("X", 0)` with `@Added int tier` and `Stacked("X", null)` with `Integer tier` are stored as the same bytes, and an entry from before the field is a third with them. One program reads that entry as 0 and another as null, both rightly, and at the same time during a deployment. Their lookups of 0 are the same request, as `find` names no type, and need opposite answers. So nothing that writers or servers keep can serve both, a writer's note of its added fields included. What remains is to refuse both, which stops correct programs with no way out, or to add a way for the finder or the index to say what a missing field means. That is a new feature, and was not built. An indexed nested record has the same flaw, if it was stored with a zero before that field was marked `@Added`.
 
 **Test.** `SoughtValuesTest.anAddedFieldIsFoundAtZero`, which is expected to fail.

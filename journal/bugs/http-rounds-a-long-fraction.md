@@ -10,6 +10,6 @@ Reports: issue 78. Harm: wrong answer. State: fixed.
 
 **Fix.** A number is a float if some float prints as it: with the fewest digits, or rounded at the number's last digit. Any other is a decimal. The import's rule allows only the fewest digits, and would have made a decimal of `0.10000000000000001`, which is how many programs print 0.1.
 
-**Cost.** A number of over 15 characters is printed once more and compared. Shorter ones pay a test of their length.
+**Cost.** A number of over 15 characters is printed once more and compared. Encoding one took 540 ns, against 300 ns, and a short one 133 ns, against 131 ns, in three alternating runs on a busy machine. Of 599,215 floats that Python had printed in three ways, none became a decimal.
 
 **Test.** `LongFractionTest`.

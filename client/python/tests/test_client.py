@@ -71,6 +71,15 @@ class ClientTest(unittest.TestCase):
         self.each(len(keys), lambda tx, i: self.slots.put(tx, keys[i], i))
         self.assertEqual(list(self.slots.items(self.hawser.snapshot())), keys)
 
+    def test_a_field_of_a_sealed_type_is_known_only_under_its_own_record(self) -> None:
+        lift, pause = {"$type": "Lift", "crane": "QC1"}, {"$type": "Pause", "minutes": 5}
+        jobs = Map(self.yard, "slots", knows=["minutes", {"$type": [{"Lift": ["crane"]}, {"Pause": ["minutes"]}]}])
+        self.each(2, lambda tx, i: jobs.put(tx, i, [{**lift, "minutes": 5}, pause][i]))
+
+        self.assertRaisesRegex(Refused, "Lift.minutes", self.hawser.transact, lambda tx: jobs.put(tx, 0, lift))
+        self.hawser.transact(lambda tx: jobs.put(tx, 1, lift))
+        self.assertEqual(jobs.items(self.hawser.snapshot()), {0: {**lift, "minutes": 5}, 1: lift})
+
     def test_mistakes(self) -> None:
         self.each(2, lambda tx, i: self.slots.put(tx, "AB"[i], {"kg": 1, "seal": "x"}))
         bodies: list[tuple[type[Exception], Callable[[Any], object]]] = [

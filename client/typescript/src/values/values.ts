@@ -343,7 +343,7 @@ function converted(value: unknown, kind: ValueKind, { kind: declared }: Layout, 
 }
 
 function decodeRecord(input: Reader, bytes: Uint8Array, layout: Layout | undefined, place: string): PlainRecord {
-  if (layout?.members) layout = layoutOfMember(layout, memberNameIn(fieldsIn(bytes)!));
+  if (layout?.members) layout = layoutOfMember(layout, typeOfRecord(bytes));
   const forms: StoredForm[] = [];
   const record: PlainRecord = {};
   let [hasUnknownFields, primitives] = [false, 0];
@@ -364,6 +364,17 @@ function decodeRecord(input: Reader, bytes: Uint8Array, layout: Layout | undefin
     }
   }
   return marked(record, layout, forms, origin);
+}
+
+/** Does what `memberNameIn` does without taking the record apart. Its `$type` is nearly always its first field. */
+function typeOfRecord(record: Uint8Array): string | undefined {
+  const input = new Reader(record);
+  for (input.byte(); input.hasMore; input.bytes()) {
+    if (input.name() !== TYPE_FIELD) continue;
+    const length = input.varint();
+    return length > 0 && input.byte() === Tag.string ? input.text(length - 1) : undefined;
+  }
+  return undefined;
 }
 
 function setField(record: PlainRecord, name: string, value: unknown): void {
