@@ -72,7 +72,8 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(list(self.slots.items(self.hawser.snapshot())), keys)
 
     def test_a_field_of_a_sealed_type_is_known_only_under_its_own_record(self) -> None:
-        lift, pause = {"$type": "Lift", "crane": "QC1"}, {"$type": "Pause", "minutes": 5}
+        lift: dict[str, Any] = {"$type": "Lift", "crane": "QC1"}
+        pause = {"$type": "Pause", "minutes": 5}
         jobs = Map(self.yard, "slots", knows=["minutes", {"$type": [{"Lift": ["crane"]}, {"Pause": ["minutes"]}]}])
         self.each(2, lambda tx, i: jobs.put(tx, i, [{**lift, "minutes": 5}, pause][i]))
 
