@@ -485,6 +485,9 @@ public final class Connection {
             hasOverloadToReport = false;
             send(new ToGateway.Overloaded());
         }
+        if (health.isShortOfTime() && speaks(ToGateway.Busy.FIRST_VERSION)) {
+            send(new ToGateway.Busy());
+        }
         while (!forNextProbe.isEmpty()) {
             forNextProbe.remove().run();
         }

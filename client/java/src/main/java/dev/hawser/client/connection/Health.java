@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
  * whose gateway dies is therefore never shown as disconnected if the next one answers in time.
  */
 final class Health {
+    /** A tick is late if it has taken this fraction longer. No nap or fold makes it so, but a host that keeps stopping the process does. */
+    private static final int LATE_FRACTION = 16;
+
+    private static final int RECENT_TICKS_MASK = 0b1111;
+
     private final Loop loop;
     private final Consumer<ConnectionState> onChange;
     private final ConnectionTuning tuning;
@@ -19,6 +24,10 @@ final class Health {
     private int silentTicks = Integer.MAX_VALUE;
     private @Nullable Moment tickedAt;
     private int wakingTicksLeft;
+
+    /** Has a bit for each tick that was late, the lowest for the last. */
+    private int lateTicks;
+
     private boolean hasLastChance;
     private Set<Integer> unavailable = Set.of();
     private volatile ConnectionState state = ConnectionState.DISCONNECTED;
@@ -51,6 +60,11 @@ final class Health {
         return tickedAt != null && tickedAt.microsUntil(now) > tuning.settledTicks() * tuning.tickMicros();
     }
 
+    /** Tells whether the process keeps having to wait for a processor. One pause, however long, does not show that. */
+    boolean isShortOfTime() {
+        return Integer.bitCount(lateTicks & RECENT_TICKS_MASK) > 1;
+    }
+
     int unavailableShares() {
         return unavailable.size();
     }
@@ -73,6 +87,10 @@ final class Health {
         Moment now = Moment.now(loop);
         boolean wasPaused = isTickOverdue(now);
         wakingTicksLeft = wasPaused ? disconnectedTicks() - 1 : Math.max(0, wakingTicksLeft - 1);
+        boolean isLate = tickedAt != null
+                && now.monotonicMicros() - tickedAt.monotonicMicros() - tuning.tickMicros()
+                        > tuning.tickMicros() / LATE_FRACTION;
+        lateTicks = lateTicks << 1 | (isLate ? 1 : 0);
         tickedAt = now;
         return wasPaused;
     }
