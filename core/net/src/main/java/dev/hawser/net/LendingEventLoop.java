@@ -8,8 +8,8 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.ThreadAwareExecutor;
-import java.util.Deque;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,10 +45,13 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     /** How much unused time may be saved up for a burst of tasks. */
     private static final long CREDIT_NANOS = 5_000_000;
 
+    /** A rest that is longer shows that tasks block. A shorter one only shows a burst, or a host that stops the thread. */
+    private static final long LONGEST_REST_FOR_URGENT_NANOS = 100_000_000;
+
     private final ThreadFactory standIns;
     private final Executor pool;
     private final @Nullable CrowdedSockets crowd;
-    private final Deque<WorkerPool.Task> offered = new ConcurrentLinkedDeque<>();
+    private final Queue<WorkerPool.Task> offered = new ConcurrentLinkedQueue<>();
     private final AtomicInteger offeredCount = new AtomicInteger();
     private final AtomicReference<@Nullable Thread> driver = new AtomicReference<>();
 
@@ -64,6 +67,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     private long tasksSinceTakeover;
 
     // These are the driver's.
+    private WorkerPool.@Nullable Task urgentTask;
     private long tasksNanos;
     private boolean isCatchingUp;
 
@@ -114,25 +118,43 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     @Override
     public boolean tryTake(Runnable task) {
         long nowNanos = System.nanoTime();
-        if (nowNanos - opensAtNanos < 0 || home == null || hasEnded) {
+        if (mayTakeAsUrgent(nowNanos)) {
+            // The last is likeliest to be a turn's body, since a frame and its watchers come before the grant.
+            if (urgentTask != null) {
+                offer(urgentTask);
+            }
+            urgentTask = new WorkerPool.Task(task);
+            return true;
+        } else if (nowNanos - opensAtNanos < 0 || home == null || hasEnded) {
             return false;
         } else if (offeredCount.get() >= MOST_OFFERED) {
             opensAtNanos = nowNanos + REST_AFTER_CROWD_NANOS;
             passOnOffered();
             return false;
         }
-        if (crowd != null && inEventLoop() && crowd.isReadingUrgent()) {
-            offered.addFirst(new WorkerPool.Task(task));
-        } else {
-            offered.add(new WorkerPool.Task(task));
-        }
-        offeredCount.incrementAndGet();
+        offer(new WorkerPool.Task(task));
         if (hasEnded) {
             passOnOffered();
         } else if (crowd == null || !crowd.isNapping()) {
             wakeup(false);
         }
         return true;
+    }
+
+    private void offer(WorkerPool.Task task) {
+        offered.add(task);
+        offeredCount.incrementAndGet();
+    }
+
+    /** A turn's body passes all else. It stays here even while others go to the pool, as that is when waking a thread takes longest. */
+    private boolean mayTakeAsUrgent(long nowNanos) {
+        return crowd != null
+                && crowd.isCrowded()
+                && inEventLoop()
+                && crowd.isReadingUrgent()
+                && Thread.currentThread().equals(home)
+                && opensAtNanos - nowNanos < LONGEST_REST_FOR_URGENT_NANOS
+                && hasStandIn();
     }
 
     @Override
@@ -173,7 +195,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
         if (read >= SOCKETS_PER_PASS && tasksNanos > PASS_NANOS) {
             long startNanos = System.nanoTime();
             isCatchingUp = true;
-            while (read >= SOCKETS_PER_PASS && System.nanoTime() - startNanos < tasksNanos) {
+            while (read >= SOCKETS_PER_PASS && urgentTask == null && System.nanoTime() - startNanos < tasksNanos) {
                 read = super.runIo();
             }
             isCatchingUp = false;
@@ -190,6 +212,11 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
 
     @Override
     protected boolean runAllTasks(long unusedTimeoutNanos) {
+        WorkerPool.Task urgent = urgentTask;
+        urgentTask = null;
+        if (urgent != null) {
+            lend(urgent, System.nanoTime());
+        }
         tasksNanos = 0;
         boolean ranAny = runOwnTasks();
         if (offeredCount.get() == 0) {
@@ -202,7 +229,8 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
                 passOnOffered();
                 break;
             }
-            nowNanos = lend(nowNanos);
+            WorkerPool.Task task = takeOffered();
+            nowNanos = task == null ? nowNanos : lend(task, nowNanos);
             // What a body has handed over leaves before the next one runs.
             runOwnTasks();
         }
@@ -229,11 +257,7 @@ final class LendingEventLoop extends PromptEventLoop implements Lender {
     }
 
     /** Runs one task away from the loop, and returns the time at its end. */
-    private long lend(long startNanos) {
-        WorkerPool.Task task = takeOffered();
-        if (task == null) {
-            return startNanos;
-        }
+    private long lend(WorkerPool.Task task, long startNanos) {
         tasksSinceTakeover++;
         lentAtNanos = startNanos;
         driver.set(null);

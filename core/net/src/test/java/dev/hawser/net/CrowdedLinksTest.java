@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,8 +52,10 @@ class CrowdedLinksTest {
         assertThat(failures).isEmpty();
     }
 
-    /** A link, and its other end. Each message has its number, and says whether the link is urgent from then on. */
+    /** A link, and its other end. Each message has its number, and says whether the link is urgent from then on. It is echoed, and sets off a task. */
     private static final class Pair implements Link.Listener {
+        private final NettyLoop loop;
+        private final Semaphore tasks = new Semaphore(0);
         private final Socket far;
         private final CompletableFuture<Integer> heardAtEnd = new CompletableFuture<>();
         private @Nullable Link link;
@@ -60,6 +63,7 @@ class CrowdedLinksTest {
         private int heard;
 
         Pair(NettyLoop loop, ServerSocket server) throws IOException {
+            this.loop = loop;
             loop.execute(() -> link = new NettyDialer(loop, null).dial("127.0.0.1:" + server.getLocalPort(), this));
             far = server.accept();
         }
@@ -78,6 +82,7 @@ class CrowdedLinksTest {
                 }
                 far.shutdownOutput();
                 assertThat(heardAtEnd.join()).isEqualTo(sent);
+                tasks.acquireUninterruptibly(sent);
             }
         }
 
@@ -87,6 +92,13 @@ class CrowdedLinksTest {
             if (link != null) {
                 link.setUrgent(message[4] == 1);
                 link.send(message);
+            }
+            Runnable task = () -> {
+                LockSupport.parkNanos(message[3] == 100 ? 20_000_000 : 0);
+                tasks.release();
+            };
+            if (!loop.tryTake(task)) {
+                ForkJoinPool.commonPool().execute(task);
             }
         }
 
