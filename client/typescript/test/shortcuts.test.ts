@@ -156,6 +156,8 @@ describe('a turn on a hot key', () => {
       await pass(500);
     }
 
+    await pass(250);
+
     gateway.take('endTurn');
     expect(leader.take('askTurn')).toMatchObject({ number: 3, rank: 100 });
     expect(leader.takeAll('have').at(-1)?.view).toBe(110);
@@ -340,7 +342,7 @@ describe('a turn on a hot key', () => {
 describe("the other keys of a hot key's share", () => {
   async function editedYard(berthGroup: number) {
     const yard = await hotYard({}, { berthGroup });
-    const { hawser, gateway, shares, time } = yard;
+    const { hawser, gateway, shares } = yard;
     const slots = shares[0]!.map<string>('slots');
     /** Starts an edit, and returns it with the denial of its first attempt. */
     async function startEdit(key: string) {
@@ -348,34 +350,17 @@ describe("the other keys of a hot key's share", () => {
       await pass(0);
       return { call, denial: wire.lostOn(gateway.take('submit'), YARD, putSlot(key, '').key) };
     }
-    async function editByATurn(way: ScriptedServer, waitMs: number) {
-      const next = time() + 1;
-      const { call, denial } = await startEdit(`entry${next}`);
-      await gateway.say(denial);
-      const grant = grantBy(way);
-      await pass(waitMs);
-      await way.say(grant);
-      await way.say(wire.committed(way.take('submit'), next));
-      await gateway.say(end(next));
-      expect(await call).toMatchObject({ status: 'committed' });
-    }
-    return { ...yard, startEdit, editByATurn };
+    return { ...yard, startEdit };
   }
 
-  test('keep off the shortcut while the leader tells of queues', async () => {
-    const { gateway, leader, time, rewriteSlot, editByATurn } = await editedYard(1);
+  test('take their turns by the gateway', async () => {
+    const { gateway, leader, rewriteSlot, startEdit } = await editedYard(1);
 
-    await editByATurn(leader, 150);
-    await editByATurn(leader, 5);
-    await gateway.say(wire.queues(YARD, false));
-    await editByATurn(gateway, 5);
+    await gateway.say((await startEdit('other')).denial);
+
+    gateway.take('askTurn');
     await rewriteSlot();
     leader.take('askTurn');
-    for (let step = 0; step < 2; step++) {
-      await pass(500);
-      await gateway.say(end(time() + 1));
-    }
-    await editByATurn(leader, 5);
   });
 
   test.each([

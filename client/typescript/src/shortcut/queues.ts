@@ -35,11 +35,6 @@ export class KeysWithQueues {
     return undefined;
   }
 
-  /** Tells whether the share has such keys, or has just had some. */
-  areIn(share: number): boolean {
-    return this.#filterOf(share) !== undefined;
-  }
-
   #filterOf(share: number): Uint8Array | undefined {
     const news = this.#byShare.get(share);
     if (news && news.lapsesAtMs <= performance.now()) this.#byShare.delete(share);

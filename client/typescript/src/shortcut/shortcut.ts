@@ -11,6 +11,8 @@ import type { Incoming, ToProcess } from '../wire/to-process.js';
 
 export const TICK_MS = 250;
 const IDLE_TICKS_PER_PROBE = 8;
+/** Hundreds may wait, and their probes would be most of what the leader's lane does. It ends their turns after twice as long a silence. */
+const WAITING_TICKS_PER_PROBE = 3;
 const WELCOME_PATIENCE_TICKS = 12;
 const IDLE_PATIENCE_TICKS = 6;
 /** The main session is at hand, so a transaction does not wait long for a gateway that has fallen silent. */
@@ -118,6 +120,8 @@ export class Shortcut {
   }
 
   ask(request: AskTurn): void {
+    // The first probe of a wait goes with the next tick.
+    if (this.carried.size === 0 && !this.#isProbeOut) this.#ticksSinceProbe = WAITING_TICKS_PER_PROBE;
     this.carried.add(request.id);
     this.#awaitingGrant.add(request.id);
     this.#awaitingExcerpt.set(request.id, request);
@@ -172,9 +176,15 @@ export class Shortcut {
     }
     const token = this.around.tokens.current;
     if (token !== this.#token) this.send({ kind: 'renew', token: (this.#token = token) });
-    // A grant may come unannounced, and would bring all the entries of the wait a second time.
+    if (this.#ticksSinceProbe < this.#ticksPerProbe) return;
+    // Some grants come unannounced, and would bring all the entries of the wait a second time.
     if (this.carried.size > 0) this.#tellView();
-    if (!this.isReady || this.carried.size > 0 || this.#ticksSinceProbe >= IDLE_TICKS_PER_PROBE) this.#probe();
+    this.#probe();
+  }
+
+  get #ticksPerProbe(): number {
+    if (!this.isReady || !this.carriesOnlyRequests) return 1;
+    return this.carried.size > 0 ? WAITING_TICKS_PER_PROBE : IDLE_TICKS_PER_PROBE;
   }
 
   close(): void {

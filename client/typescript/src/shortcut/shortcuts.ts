@@ -170,14 +170,9 @@ export class Shortcuts implements Surroundings {
     return !!this.#readyFor(key, claims) && ![...this.#byGateway.values()].some(({ carried }) => carried.has(id));
   }
 
+  /** Only hot keys go this way. The frames of a share's other turns would fill the leader's lane as soon as they had to wait. */
   #readyFor(key: ShareKey, claims: AskTurn['claims']): Shortcut | undefined {
-    const own = this.hotKeys.gatewayOf(key);
-    const shortcut = this.#readyAt(own ?? this.hotKeys.all.find(({ share }) => share === key.share)?.gateway ?? '');
-    // The other keys of a hot key's share use its shortcut too, unless their grants would then wait for the process's other shares.
-    if (own === undefined && !this.intake.openShares.every((share) => shortcut?.shares.includes(share)))
-      return undefined;
-    // Nor do they while they queue. Every edit then takes a turn, and the frames of all those would fill the leader's lane and keep the queue.
-    if (own === undefined && this.queues.areIn(key.share)) return undefined;
+    const shortcut = this.#readyAt(this.hotKeys.gatewayOf(key) ?? '');
     return shortcut && claims.every(({ share }) => shortcut.shares.includes(share)) ? shortcut : undefined;
   }
 

@@ -141,6 +141,7 @@ class ShortcutTest extends ClientStory {
             gateway.send(end(time));
             loop.passMillis(500);
         }
+        loop.passMillis(250);
 
         gateway.take(ToGateway.EndTurn.class);
         assertThat(askedOf(leader).rank()).isEqualTo(100);
@@ -492,19 +493,32 @@ class ShortcutTest extends ClientStory {
     }
 
     @Test
-    void theSharesOtherKeysKeepOffTheShortcutWhileTheLeaderTellsOfQueues() {
+    void theSharesOtherKeysTakeTheirTurnsByTheGateway() {
         gateway.send(new ToProcess.Groups(List.of(YARD, BERTH), List.of(1, 1)));
         loop.passMillis(300);
+        var unused = client.runAsync(tx -> write(tx, "yard", "other", read(tx, "yard", "other") + "!"));
+        Attempt lost = submitted();
 
-        editByATurn(leader, 150);
-        editByATurn(leader, 5);
-        gateway.send(queuesOn());
-        editByATurn(gateway, 5);
+        gateway.send(new ToProcess.Denied(
+                lost.id(), lost.number(), 7, new Denial(Denial.Reason.BLOCKED, YARD, Key.of("other"))));
+
+        askedOf(gateway);
         rewriteSlot("!");
         askedOf(leader);
+    }
+
+    @Test
+    void aTurnThatWaitsCostsItsShortcutOnlyOneProbeInThreeTicks() {
         gateway.keepsViewFresh = true;
-        loop.passMillis(1_000);
-        editByATurn(leader, 5);
+        rewriteSlot("!");
+        askedOf(leader);
+        loop.passMillis(300);
+        leader.takeAll(ToGateway.class);
+
+        loop.passMillis(3_000);
+
+        assertThat(leader.takeAll(ToGateway.Probe.class)).hasSize(4);
+        assertThat(leader.takeAll(ToGateway.Have.class)).hasSizeLessThanOrEqualTo(4);
     }
 
     @ParameterizedTest
@@ -540,21 +554,6 @@ class ShortcutTest extends ClientStory {
 
         assertThat(gateway.takeAll(ToGateway.Submit.class)).hasSize(triesAgain ? 1 : 0);
         assertThat(gateway.takeAll(ToGateway.AskTurn.class)).hasSize(triesAgain ? 0 : 1);
-    }
-
-    /** Loses on a key that is not hot, and waits so long for a turn, which it must ask for by this way. */
-    private void editByATurn(ScriptedGateway way, long waitMillis) {
-        long time = client.snapshot().time() + 1;
-        String key = "entry" + time;
-        var call = client.runAsync(tx -> write(tx, "yard", key, read(tx, "yard", key) + "!"));
-        Attempt lost = submitted();
-        gateway.send(new ToProcess.Denied(
-                lost.id(), lost.number(), 7, new Denial(Denial.Reason.BLOCKED, YARD, Key.of(key))));
-        ToGateway.AskTurn ask = askedOf(way);
-        loop.passMillis(waitMillis);
-        way.send(grantOf(ask));
-        commit(way.take(ToGateway.Submit.class).attempt(), time);
-        assertThat(done(call)).isInstanceOf(Outcome.Committed.class);
     }
 
     @Test

@@ -47,17 +47,6 @@ final class HotKeyHints {
         return hint == null ? null : hint.gateway;
     }
 
-    /** Returns the address for the shortcut of some hot key in the share, or null. */
-    @Nullable
-    String gatewayOf(int share) {
-        for (var hint : hints.entrySet()) {
-            if (hint.getKey().share == share) {
-                return hint.getValue().gateway;
-            }
-        }
-        return null;
-    }
-
     /** Returns the gateways on the servers that follow the hot keys' leaders. */
     Set<String> followers() {
         Set<String> followers = new LinkedHashSet<>();

@@ -7,7 +7,6 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.ToProcess;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The keys on which turns queue though they are not hot, as leaders have lately said. */
 public final class KeysWithQueues {
@@ -38,16 +37,8 @@ public final class KeysWithQueues {
     }
 
     public boolean mayHave(int share, Key key) {
-        News news = newsOf(share);
+        News news =
+                byShare.computeIfPresent(share, (same, kept) -> loop.nowMicros() < kept.lapsesAtMicros ? kept : null);
         return news != null && KeyFilter.mayHave(news.keys, key);
-    }
-
-    /** Tells whether the share has such keys, or has just had some. */
-    boolean areIn(int share) {
-        return newsOf(share) != null;
-    }
-
-    private @Nullable News newsOf(int share) {
-        return byShare.computeIfPresent(share, (same, news) -> loop.nowMicros() < news.lapsesAtMicros ? news : null);
     }
 }

@@ -19,6 +19,8 @@ import dev.hawser.server.peers.ToLane;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShortcutSessionTest {
     private static final Key HOT = Key.of("k");
@@ -110,14 +112,18 @@ class ShortcutSessionTest {
         assertThat(shortcut.entryTimes).hasSize(3);
     }
 
-    @Test
-    void aTurnThatIsNextGetsNoFrameUntilItsProcessHasToldItsView() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHotTurnThatHasWaitedGetsNoFrameUntilItsProcessHasToldItsView(boolean wasNext) {
         ScriptedProcess answering = main.fork(ToGateway.Hello.Role.SHORTCUT, Versions.CLIENT.newest());
         scene.runMillis(100);
         TxId id = ask(answering);
         scene.first.tell(new ToLane.HotKey(id, 1, yard.id(), HOT));
         long earlier = scene.first.commit(yard, Scene.add("k", 1));
-        scene.first.tell(new ToLane.TurnIsNext(id, earlier));
+        scene.runMillis(200);
+        if (wasNext) {
+            scene.first.tell(new ToLane.TurnIsNext(id, earlier));
+        }
         long latest = scene.first.commit(yard, Scene.add("k", 1));
         scene.first.tell(new ToLane.TurnReady(id, 1, 1, latest));
         assertThat(answering.takeOne(ToProcess.TurnGrantedAt.class).view()).isEqualTo(latest);

@@ -440,7 +440,7 @@ final class Connection implements Link.Listener {
             if (isSilent()) {
                 session.onSilence();
             }
-            // A shortcut that carries a call probes with each of its process's ticks.
+            // A shortcut whose turn has begun probes with each of its process's ticks.
             boolean isIdle =
                     isShortcut && silenceMicros > services.routes().silence().lateProbeMicros();
             if (!isIdle || (number + ++ticks) % IDLE_SHORTCUT_TICKS == 0) {

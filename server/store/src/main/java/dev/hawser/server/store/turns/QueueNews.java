@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * a turn at once, so a call that has to queue costs one attempt. A process could not tell such a queue from a slow leader by itself.
  *
  * <p>Hot keys are left out, as they have hints of their own. Once the queues have gone, empty news follow for a while. They end what the
- * processes have heard, and keep their turns off the shortcuts in case the queues come back.
+ * processes have heard.
  */
 final class QueueNews {
     private static final int EDITION_TICKS = 2;
     private static final int EMPTY_TICKS = 10;
 
-    /** Shorter queues come and go by chance, and drain sooner by the shortcuts. So there are news only while one is this long. */
+    /** Shorter queues come and go by chance, before anybody has heard of them. So there are news only while one is this long. */
     private static final int LONG_QUEUE = 2 * TurnClaims.QUEUE;
 
     /** The news then stay under a kilobyte. */

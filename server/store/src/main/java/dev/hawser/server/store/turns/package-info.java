@@ -13,7 +13,7 @@
  *       see, and can travel while that write is replicated (journal/decisions/store/three-hops.md). The gateway joins the grants of the turn's groups and
  *       attaches a frame with the latest writes. The holder runs its body again and commits. Turns are advice in a
  *       leader's memory, and only promise 6 rests on them. If a share moves, the gateway queues the waiting ones in its
- *       new group, at their ranks. Where a process has a shortcut to a hot key, its turns on the share's other keys go that way too.
+ *       new group, at their ranks.
  *       A lane keeps all its waiting turns with one message.
  *   <li><b>Bound each turn.</b> A <b>lease</b> ends a turn that is not used. The process asks for about twice what it
  *       needs, usually 20 ms in all, and for twice as much after each turn that it loses. A long transaction doubles
