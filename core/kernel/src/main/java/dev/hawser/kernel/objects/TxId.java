@@ -24,9 +24,9 @@ public record TxId(long owner, long origin, long birth) implements Comparable<Tx
     }
 
     static void skip(ByteReader in) {
-        in.readVarint();
+        in.skipVarint();
         in.skip(Long.BYTES);
-        in.readVarint();
+        in.skipVarint();
     }
 
     public static TxId read(ByteReader in) {

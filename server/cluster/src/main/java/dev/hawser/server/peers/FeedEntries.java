@@ -5,7 +5,6 @@ import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.objects.LogEntry;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** The entries of one step of a feed. They are parsed once, however many hubs then take their shares out of them. */
 public final class FeedEntries {
@@ -17,6 +16,9 @@ public final class FeedEntries {
     private int[] runs;
 
     private int runCount;
+
+    /** Room for the numbers of the runs that pass a filter. */
+    private final int[] passed;
 
     public FeedEntries(byte[] bytes) {
         this.bytes = bytes;
@@ -31,26 +33,34 @@ public final class FeedEntries {
             }
             runs[2 * runCount - 1] = in.position();
         }
+        passed = new int[runCount];
     }
 
     /** Returns those that pass the filter, in their order. If all do, they are not copied. */
     public Slice passing(FeedFilter filter) {
-        var passed = new BitSet(runCount);
-        int length = 0;
+        return passing(filter, new ByteWriter(0));
+    }
+
+    /** Does the same, and copies into an empty writer. */
+    public Slice passing(FeedFilter filter, ByteWriter room) {
+        int count = 0;
         for (int run = 0; run < runCount; run++) {
-            if (filter.passes(shareOf(run))) {
-                passed.set(run);
-                length += startOf(run + 1) - startOf(run);
-            }
+            // A branch here would often be guessed wrong.
+            passed[count] = run;
+            count += filter.passes(shareOf(run)) ? 1 : 0;
         }
-        if (length == bytes.length) {
+        if (count == runCount) {
             return Slice.of(bytes);
         }
-        var out = new ByteWriter(length);
-        for (int run = passed.nextSetBit(0); run >= 0; run = passed.nextSetBit(run + 1)) {
-            out.writeRaw(bytes, startOf(run), startOf(run + 1) - startOf(run));
+        int length = 0;
+        for (int i = 0; i < count; i++) {
+            length += startOf(passed[i] + 1) - startOf(passed[i]);
         }
-        return out.toSlice();
+        room.reserve(length);
+        for (int i = 0; i < count; i++) {
+            room.writeRaw(bytes, startOf(passed[i]), startOf(passed[i] + 1) - startOf(passed[i]));
+        }
+        return room.toSlice();
     }
 
     private int shareOf(int run) {

@@ -157,11 +157,13 @@ public final class SharePrefetcher {
 
     /** These loads cover a usual record. A loop over it would end in a branch that is hard to guess. */
     private static int load(byte[] page, int start, int length) {
-        int quarter = length / 4;
+        int step = length / 6;
         return page[start]
-                + page[start + quarter]
-                + page[start + 2 * quarter]
-                + page[start + 3 * quarter]
+                + page[start + step]
+                + page[start + 2 * step]
+                + page[start + 3 * step]
+                + page[start + 4 * step]
+                + page[start + 5 * step]
                 + page[start + length - 1];
     }
 }
