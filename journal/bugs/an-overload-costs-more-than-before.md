@@ -1,12 +1,12 @@
 # An overload costs more than in 0.5.0
 
-Reports: K25. Harm: broken promise. State: open.
+Reports: K25. Harm: broken promise. State: fixed.
 
 **Found by** [the comparison with 0.5.0](../runs/0.6.0/against-0.5.0.md#the-port), on quiet cores.
 
-**For users.** Under twice the load that a cluster can carry, it commits only 55 to 82% of its capacity, and is normal 11 to 13 s after the overload ends. On starved hosts it has kept only a quarter, and failed calls for minutes.
+**How it showed.** Under twice the load that a cluster can carry, it committed only 55 to 82% of its capacity, and was normal 11 to 13 s after the overload.
 
-**What is known.** In the same runs 0.5.0 kept 92% or more, and was normal after 2 to 3 s. Since `f6f95637f` a queue refuses nothing until it has stood for 6.7 s, and then keeps that much work, so that [a change of leader refuses no call](../decisions/client/refusing-by-the-queue.md). That has two costs.
+**Cause.** In the same runs 0.5.0 kept 92% or more, and was normal after 2 to 3 s. Since `f6f95637f` a queue refuses nothing until it has stood for 6.7 s, and then keeps that much work, so that [a change of leader refuses no call](../decisions/client/refusing-by-the-queue.md). That has two costs.
 
 - **The backlog** takes 13 s to work off at half the load.
 - **The hot share stays in [the storm](the-abort-storm.md) throughout.** Release 0.5.0 refused a growing line of turns after about 1.5 s.
@@ -21,6 +21,6 @@ A tester switched these in `peak --scale 0.1 --gateways 1 --fault overload`, on 
 | Queued entries keep off the shortcut, as they now do | 12.7 | 10.9 | 2,684 |
 | A call is refused while its process's oldest request for a turn in the share is a second old | 14.9 | 5.9 | 131 |
 
-**Why the last is not in.** It also refuses a burst that would have committed, which the manual promises not to do, and it fails four of `HotKeyBacklogTest`'s stories. [The options](../decisions/client/what-a-queued-turn-costs.md#shedding) are still open. The figures for users are those of 0.6.0, as no quiet machine has measured the fix of the storm.
+**Fix.** The last of those also refuses bursts. Instead [a queue that keeps growing is cut](../decisions/client/cutting-a-growing-queue.md), in both clients.
 
-**Test.** [The tests that had been eased](../changed-tests/the-abort-storm.md#restored) are back as expected failures. They show the backlog and the late refusals. The lost capacity shows in `peak --scale 0.25 --gateways 3 --fault overload`.
+**Test.** [The tests that had been eased](../changed-tests/the-abort-storm.md#restored) pass as they were. `GrowthTest` draws stalls and bursts that must not be cut.

@@ -6,7 +6,7 @@
 
 ## Restored
 
-These had been eased for [the rule of two thirds](refusing-by-the-queue.md). Each is back with the numbers that it had in `e442b918`, and fails, so it is marked with [its bug](../bugs/an-overload-costs-more-than-before.md). The eased form stays beside it, with its load and assertions unchanged, since an expected failure guards nothing.
+These had been eased for [the rule of two thirds](refusing-by-the-queue.md). Each is back with the numbers that it had in `e442b918`. They were marked as expected failures of [their bug](../bugs/an-overload-costs-more-than-before.md), and pass unchanged since [a growing queue is cut](../decisions/client/cutting-a-growing-queue.md). The eased forms stay beside them. `WaitForecastTest` only follows a new parameter.
 
 | Test | What it demands again |
 |---|---|

@@ -22,6 +22,27 @@ test('reruns that overtake a backlog do not hide it', () => {
   expect(limiter.hasRoom(load)).toBe(false);
 });
 
+test.each([
+  { delay: 'stays the same', delayMs: () => 400, carries: true },
+  { delay: 'follows the limit', delayMs: (limit: number) => 6 * limit, carries: false },
+])('while a delay $delay, the limit carries the former rate: $carries', ({ delayMs, carries }) => {
+  vi.useFakeTimers();
+  onTestFinished(() => void vi.useRealTimers());
+  const rate = new RecentRate(6500);
+  const limiter = new Limiter(rate);
+  let widest = 0;
+  for (let ms = 0; ms < 8_000; ms += 2) {
+    vi.advanceTimersByTime(2);
+    rate.advance();
+    rate.onServed();
+    const tookMs = ms < 3_000 ? 10 : delayMs(Math.min(limiter.limit, 200));
+    limiter.onBack(performance.now() - tookMs, performance.now(), { inFlight: 0, awaitingTurns: 0 });
+    if (ms > 5_000) widest = Math.max(widest, limiter.limit);
+  }
+
+  expect(widest >= 200).toBe(carries);
+});
+
 test('a short line is allowed luck only until it has stood for a whole deadline', () => {
   vi.useFakeTimers();
   onTestFinished(() => void vi.useRealTimers());

@@ -66,8 +66,7 @@ async function overloadAndDrainFor(seconds: number) {
 test('overload waits in the process and is refused there, and the cluster stays busy and quick', () =>
   overloadAndDrainFor(14));
 
-// journal/bugs/an-overload-costs-more-than-before.md
-test.fails('and what it leaves is worked off in five seconds', () => overloadAndDrainFor(5));
+test('and what it leaves is worked off in five seconds', () => overloadAndDrainFor(5));
 
 test('new calls wait in the process while the gateway is behind with its probes', async () => {
   const { gateway, hawser, yard } = await ScriptedGateway.start();

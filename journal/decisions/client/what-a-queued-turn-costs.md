@@ -96,7 +96,7 @@ These are single runs of `peak --scale 0.02 --writers 100 --rate 8 --gateways 1`
 
 ## Shedding
 
-A lasting overload should shed the hot share's queue early, and a burst should still only wait. [The tests that demand it](../../changed-tests/the-abort-storm.md#restored) still fail. We built none of these.
+A lasting overload should shed the hot share's queue early, and a burst should still only wait. These were the options. [The third was built](cutting-a-growing-queue.md), on growth in place of length, and the tests turned out not to exclude each other.
 
 | Option | What speaks against it |
 |---|---|

@@ -1,4 +1,5 @@
 import { TUNING } from '../tuning.js';
+import { Cuts } from './cuts.js';
 import { Limiter, type Load } from './limiter.js';
 import { RecentRate } from './recent-rate.js';
 import { type Waiting, WaitForecast } from './wait-forecast.js';
@@ -18,12 +19,13 @@ export interface Pass {
 
 /**
  * Lets calls begin while the limiter has room. The others queue before their bodies run, with no snapshot to go stale, and are
- * refused by the rule of `WaitForecast`. Work that has been let in is finished ahead of new work.
+ * refused by its `Cuts` and its `WaitForecast`. Work that has been let in is finished ahead of new work.
  *
  * While the view stands still, calls that read and write would only lose, ask for turns that they cannot use, and so hold off
  * others. Only a few of them are then in flight, and the rest queue.
  */
 export class Admission {
+  readonly cuts = new Cuts();
   readonly #forecast = new WaitForecast();
   /** How fast attempts come back as commits. */
   readonly #commits = new RecentRate(TUNING.slowSpellMs);
@@ -65,6 +67,11 @@ export class Admission {
     this.#commits.advance();
     this.#forecast.advance(this.#queue.size === 0);
     this.#letIn();
+  }
+
+  beginSweep(): void {
+    this.#limiter.isSurging = this.cuts.isSurge(this.#forecast.perMs);
+    this.cuts.beginSweep(this.#limiter.isSurging);
   }
 
   /** Hears how many calls await turns in the share in which most do. */

@@ -237,6 +237,7 @@ export class Calls implements CallContext {
     this.#review();
     if (this.connection.isUp) this.order.onTick();
     this.#sweeps++;
+    this.admission.beginSweep();
     for (const call of [...this.#byId.values()]) call.refuseIfHopeless(this.#sweeps);
     for (const call of this.#byId.values()) {
       if (this.connection.state === 'closed') call.waiter.expire();
@@ -246,6 +247,7 @@ export class Calls implements CallContext {
 
   #review(): void {
     this.admission.review();
+    this.admission.cuts.review(this.#byId.size);
     this.#outages.review(this.connection, this.admission.viewStandsStill());
   }
 

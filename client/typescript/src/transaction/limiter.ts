@@ -28,8 +28,13 @@ export class Limiter {
   /** Attempts sent before then say nothing new. So a stall makes one slow interval, however many it held up. */
   #slowAtMs = -Infinity;
   #lastIntervalWasSlow = false;
+  /** While attempts stay slow: from when a wider limit may be tried, and how long they took before that. */
+  #widening: { atMs: number; meanAtMinimumMs: number } | undefined;
   #heldBack = { to: Infinity, atMs: 0 };
   #interval: { startMs: number; samples: number; slowSamples: number; totalMs: number } | undefined;
+
+  /** Whether the process starts far more calls than it has lately got through, so that a delay is its own doing. */
+  isSurging = false;
 
   constructor(private readonly rate: RecentRate) {}
 
@@ -101,12 +106,26 @@ export class Limiter {
     // Each turn holds off younger attempts, which then ask for turns too. New work must not feed such a convoy.
     const isConvoy = awaitingTurns > Math.max(TUNING.hotKeys, this.minimum / 2);
     if (isConvoy || (wasSlow && this.#lastIntervalWasSlow)) {
-      this.#limit = this.minimum;
+      this.#limit = this.#limitWhileSlow(meanMs, nowMs, isConvoy || this.isSurging || this.isHeldBack);
     } else if (!wasSlow) {
+      this.#widening = undefined;
       const grown = this.#limit + 1 + Math.round(GROWTH_PER_INTERVAL * this.#limit);
       this.#limit = Math.max(this.minimum, Math.min(grown, TUNING.mostInFlight));
     }
     if (wasSlow) this.#slowAtMs = nowMs;
     this.#lastIntervalWasSlow = wasSlow;
+  }
+
+  /** A delay that outlasts the fall to the minimum may be no queue. So the limit is widened for as long as the delay does not follow. */
+  #limitWhileSlow(meanMs: number, nowMs: number, isOwnDoing: boolean): number {
+    const [{ minimum }, widening] = [this, this.#widening];
+    const isWaiting = widening !== undefined && nowMs < widening.atMs;
+    if (widening && !isWaiting && !isOwnDoing && meanMs <= 1.5 * widening.meanAtMinimumMs) {
+      const carried = Math.floor(this.rate.perMs * (meanMs + TUNING.queueingMs));
+      const next = this.#limit < 2 * minimum ? Math.min(2 * minimum, carried) : carried;
+      return Math.max(minimum, Math.min(next, TUNING.mostInFlight));
+    }
+    this.#widening = { atMs: isWaiting ? widening.atMs : nowMs + TUNING.staleViewMs, meanAtMinimumMs: meanMs };
+    return minimum;
   }
 }

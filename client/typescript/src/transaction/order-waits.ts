@@ -146,6 +146,12 @@ export class OrderWaits {
     return blocker && entryOf(this.#forecasts, blocker.name, () => new WaitForecast()).retryAfterMsIfRefused(call);
   }
 
+  /** Returns the share of that line. */
+  awaitedShareOf({ place }: Member): string | undefined {
+    const blocker = place.marks.isBlind ? undefined : this.#order.blockerOf(place);
+    return blocker && shareIn(blocker.name);
+  }
+
   /** Names the entry of that line for people. */
   awaitedKeyOf({ place }: Member): string | undefined {
     const blocker = this.#order.blockerOf(place);

@@ -1,8 +1,7 @@
 import { TUNING } from '../tuning.js';
+import { FOR_WAITING, PERIOD_MS } from './growth.js';
 import { RecentRate } from './recent-rate.js';
 
-/** The part of its time that a call may spend in an overloaded queue. The rest is for its own runs and turns. */
-const FOR_WAITING = 2 / 3;
 const ALWAYS_KEPT = 4;
 const LEAST_RETRY_MS = 500;
 
@@ -12,12 +11,14 @@ export interface Waiting {
   readonly sweep: number;
   readonly deadlineMs: number;
   readonly leftMs: number;
+  /** Whether the `Growth` of its process or its share has the queue cut for it. */
+  readonly isCut: boolean;
   /** A backlog stands in a queue before this one. Every attempt is then slow, and this queue cannot show what it serves. */
   readonly isBehindBacklog?: boolean;
 }
 
 /**
- * The one rule by which a queue refuses calls: a call is refused if it cannot get through in the time that it has left. The wait is that of the
+ * How a queue refuses calls that its `Growth` has not cut: a call is refused if it cannot get through in the time that it has left. The wait is that of the
  * present queue at its best recent rate. So a burst or a stall that is worked off in time only delays calls, and refusals end as soon as the
  * queue is short enough.
  *
@@ -30,6 +31,7 @@ export interface Waiting {
 export class WaitForecast {
   /** The backlog of a slow spell is largest at its end, when the rate from before it must still be known. */
   readonly #rate = new RecentRate(2 * TUNING.slowSpellMs);
+  readonly #startMs = performance.now();
   #standsSinceMs = performance.now();
   /** The longest deadline for which it is overloaded, or 0. */
   #overloadedUpToMs = 0;
@@ -41,6 +43,11 @@ export class WaitForecast {
   /** For how long the queue has not been empty. */
   get stoodMs(): number {
     return performance.now() - this.#standsSinceMs;
+  }
+
+  /** Its best recent rate. */
+  get perMs(): number {
+    return this.#rate.perMs;
   }
 
   onServed(): void {
@@ -73,13 +80,16 @@ export class WaitForecast {
   }
 
   /** Judges a call that waits. A sweep asks this for all in the queue, oldest first, and so tells each one's place. */
-  retryAfterMsIfRefused({ sweep, deadlineMs, leftMs, isBehindBacklog = false }: Waiting): number | undefined {
+  retryAfterMsIfRefused({ sweep, deadlineMs, leftMs, isCut, isBehindBacklog = false }: Waiting): number | undefined {
     if (sweep !== this.#sweep) {
       this.#sweep = sweep;
       this.#kept = 0;
       this.advance(isBehindBacklog);
     }
-    if (this.refuses(this.#kept, deadlineMs, leftMs)) return this.retryAfterMs(this.#kept);
+    // A line on a quiet key is new, and has had no time to show that it moves.
+    const isTooLong =
+      isCut && performance.now() - this.#startMs > TUNING.queueingMs && this.#rate.msToServe(this.#kept) > PERIOD_MS;
+    if (isTooLong || this.refuses(this.#kept, deadlineMs, leftMs)) return this.retryAfterMs(this.#kept);
     this.#kept++;
     return undefined;
   }

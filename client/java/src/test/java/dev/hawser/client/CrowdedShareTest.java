@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One process keeps far more calls in progress than a share has keys, and each run picks any two of them. */
 class CrowdedShareTest extends ClientStory {
@@ -47,7 +46,6 @@ class CrowdedShareTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andItDoesSoWithinFourSeconds() {
         assertRefusalsWithin(400);
     }

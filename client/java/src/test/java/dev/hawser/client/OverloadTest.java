@@ -19,12 +19,14 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client against a cluster that commits a thousand attempts a second, in the order of their arrival. */
 class OverloadTest extends ClientStory {
@@ -54,7 +56,6 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andItIsRefusedWithinFiveSecondsAndWorkedOffInThree() {
         offerTwiceTheCapacity(5, 3);
     }
@@ -108,7 +109,6 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void refusalsStopAtOnceWithTheOverload() {
         run(2, () -> start(5));
         run(12, () -> start(20));
@@ -145,6 +145,99 @@ class OverloadTest extends ClientStory {
         run(20, tryAgain);
 
         assertThat(failed).hasSize(refusedBefore);
+    }
+
+    /** They offer several times the capacity for as long as they are refused, and wait as they are told, or up to so much longer. */
+    @ParameterizedTest
+    @CsvSource({"3000, 0", "3000, 500", "6000, 0", "6000, 1000", "6000, 2000"})
+    void thoseThatWaitAsTheyAreToldAreAllLetInWithinTwentySeconds(int callers, int jitterMillis) {
+        run(2, () -> start(5));
+        run(12, () -> start(20));
+        var random = new Random(1);
+        for (int caller = 0; caller < callers; caller++) {
+            loop.schedule(random.nextInt(1_000_000), () -> keepCalling(() -> random.nextInt(jitterMillis + 1)));
+        }
+        run(20, () -> {});
+
+        failed.clear();
+        run(10, () -> {});
+
+        assertThat(failed).isEmpty();
+    }
+
+    private void keepCalling(IntSupplier jitterMillis) {
+        String key = "key" + started++;
+        var unused = client.runAsync(tx -> write(tx, "berth", key, "x")).thenAccept(outcome -> {
+            count(outcome);
+            long pauseMillis = outcome instanceof Outcome.Refused<?> refused
+                    ? refused.retryAfter().toMillis() + jitterMillis.getAsInt()
+                    : 0;
+            loop.schedule(1_000 * pauseMillis, () -> keepCalling(jitterMillis));
+        });
+    }
+
+    enum Trouble {
+        STALL,
+        SLOW_CLUSTER,
+        SLOW_ROUNDS,
+        STARVED_PROCESS
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void troubleOfUpToFourSecondsAtAHighLoadRefusesNothing(Trouble trouble) {
+        for (int seconds = 1; seconds <= 4; seconds++) {
+            for (double load : new double[] {0.7, 0.85}) {
+                var story = new OverloadTest();
+                story.connectAndOpen();
+                story.assertNothingIsRefusedAfter(trouble, seconds, load);
+            }
+        }
+    }
+
+    private void assertNothingIsRefusedAfter(Trouble trouble, int seconds, double load) {
+        gateway.keepsViewFresh = true;
+        var random = new Random(seconds);
+        Runnable usualLoad = () ->
+                start((int) random.doubles(100).filter(draw -> draw < load / 10).count());
+        run(3, usualLoad);
+        stalled = trouble == Trouble.STALL;
+        capacityPerStep = trouble == Trouble.SLOW_CLUSTER ? 2 : CAPACITY_PER_STEP;
+        distanceMillis = trouble == Trouble.SLOW_ROUNDS ? 500 : 0;
+        if (trouble == Trouble.STARVED_PROCESS) {
+            for (int second = 0; second < seconds; second++) {
+                loop.freezeMillis(500);
+                nowMillis += 500;
+                IntStream.range(0, 50).forEach(step -> usualLoad.run());
+                runSteps(50, usualLoad);
+            }
+        } else {
+            run(seconds, usualLoad);
+        }
+        stalled = false;
+        capacityPerStep = CAPACITY_PER_STEP;
+        distanceMillis = 0;
+        run(12, usualLoad);
+        run(3, () -> {});
+
+        assertThat(failed).as("%d s at a load of %s", seconds, load).isEmpty();
+        assertThat(committed).isEqualTo(started);
+    }
+
+    /** The cluster could serve twice as much all the while. */
+    @ParameterizedTest
+    @ValueSource(ints = {200, 400, 800})
+    void aDelayThatIsNoQueueSoonCostsNoCommits(int delayMillis) {
+        gateway.keepsViewFresh = true;
+        run(3, () -> start(5));
+        distanceMillis = delayMillis;
+        run(6, () -> start(5));
+
+        committed = 0;
+        run(10, () -> start(5));
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isGreaterThan(4_900);
     }
 
     @Test
@@ -321,7 +414,6 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andItIsKnownForOneWithinSevenSeconds() {
         run(2, () -> start(5));
         capacityPerStep = 2;
@@ -349,7 +441,6 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andItsLineIsWorkedOffInTwoSeconds() {
         wantAnObjectTooOften(2);
     }
@@ -424,7 +515,11 @@ class OverloadTest extends ClientStory {
     }
 
     private void run(int seconds, Runnable eachStep) {
-        for (int step = 0; step < seconds * 1_000 / STEP_MILLIS; step++) {
+        runSteps(seconds * 1_000 / STEP_MILLIS, eachStep);
+    }
+
+    private void runSteps(int steps, Runnable eachStep) {
+        for (int step = 0; step < steps; step++) {
             eachStep.run();
             for (ToGateway.Submit submit : gateway.takeAll(ToGateway.Submit.class)) {
                 if (seen.add(submit.attempt().id())) {

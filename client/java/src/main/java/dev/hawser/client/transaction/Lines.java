@@ -229,7 +229,7 @@ final class Lines {
             }
             line.forecast =
                     line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
-            return admission.retryAfterMicrosIfRefusedBy(line.forecast, call.timing, nowMicros);
+            return admission.retryAfterMicrosIfRefusedBy(line.forecast, line.share.name(), call.pass, nowMicros);
         }
 
         private @Nullable Line awaitedLine() {

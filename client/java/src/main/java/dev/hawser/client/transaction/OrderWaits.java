@@ -259,14 +259,14 @@ final class OrderWaits {
         }
 
         /** Returns after how long to try again, if the line in which it waits refuses the call, or else 0. */
-        long retryAfterMicrosIfRefused(Timing timing, long nowMicros) {
+        long retryAfterMicrosIfRefused(Pass pass, long nowMicros) {
             Name name = place.marks().isBlind() ? null : place.blockedAt();
             if (name == null) {
                 return 0;
             }
             WaitForecast forecast = sequence.forecasts.computeIfAbsent(
                     name, unused -> new WaitForecast(tuning.slowSpellMicros(), nowMicros));
-            return admission.retryAfterMicrosIfRefusedBy(forecast, timing, nowMicros);
+            return admission.retryAfterMicrosIfRefusedBy(forecast, name.share(), pass, nowMicros);
         }
 
         private void resolve() {

@@ -20,6 +20,9 @@ final class Pass {
     /** Whether it keeps a run in memory while it queues. */
     boolean holdsRun;
 
+    /** The calls of the share for whose keys a sweep has found it waiting. */
+    Cuts.@Nullable Crowd crowd;
+
     // These are the list's.
     @Nullable
     CallList list;

@@ -7,21 +7,22 @@
  * <h2>Overload</h2>
  *
  * <p>Work waits in the process, before its body has run, where it has no snapshot to go stale and costs the cluster
- * nothing (journal/decisions/client/refusing-by-the-queue.md).
+ * nothing (journal/decisions/client/cutting-a-growing-queue.md).
  *
  * <ol>
  *   <li><b>A limit on delay.</b> A process limits its attempts in flight by how long they take to come back in its view. If
  *       most take more than twice the idle time plus 120 ms, or many calls await turns, the limit falls to a little
  *       less than carries the process's best recent rate. Otherwise it creeps up. Calls that await turns count against
- *       it, but for up to 100 in one share, since a hot object must hold up only its own callers. A process with a backlog allows as
- *       little as 15 ms while many of its attempts lose. Reruns go ahead of new calls. While a
+ *       it, but for up to 100 in one share, since a hot object must hold up only its own callers. If the delay stays all the same, and
+ *       the process asks for no more than it used to get, the limit widens again. Reruns go ahead of new calls. While a
  *       probe is a quarter of a second overdue, new calls wait too, but for four at a time, since the gateway has not even read
  *       what was sent. A slow denial counts as a slow attempt, and one that has overtaken a backlog does not count.
  *   <li><b>A limit on losses.</b> While over one attempt in twelve loses to another process, a process with over 256 in
  *       flight sends fewer, but always enough to fill its link ({@code ContentionLimit}).
- *   <li><b>One rule for refusing.</b> A call is refused if it cannot get through in the time that it has left, and is told when to
- *       try again. So a burst or a stall only costs time. A queue that has had to refuse allows two thirds of that time
- *       ({@code WaitForecast}).
+ *   <li><b>A queue that keeps growing is cut short</b> ({@code Cuts}), and its callers are told when to try again. So a burst or a stall only
+ *       costs time.
+ *   <li><b>A call is also refused if it cannot get through in the time that it has left.</b> A queue that has had to do that allows two
+ *       thirds of that time ({@code WaitForecast}).
  *   <li><b>Each queue applies that rule for itself:</b> the process's, that of each busy key or share in the process,
  *       and in a gateway that of each group. So a hot key harms only its own callers, and a gateway is protected from
  *       clients that do not hold back. A lane sends a group only what that serves in 0.3 s, and at least 256 attempts.

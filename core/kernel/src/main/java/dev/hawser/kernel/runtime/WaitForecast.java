@@ -1,7 +1,7 @@
 package dev.hawser.kernel.runtime;
 
 /**
- * The one rule by which a queue refuses work, in a process and in a gateway: <b>a call is refused if it cannot get through in the time that it
+ * How a queue refuses work that its {@link Growth} has not cut, in a process and in a gateway: <b>a call is refused if it cannot get through in the time that it
  * has left.</b> The wait is that of the present queue at its best recent rate. So a burst or a stall that is worked off in time only delays
  * calls, and refusals end as soon as the queue is short enough.
  *
@@ -18,6 +18,7 @@ public final class WaitForecast {
 
     private final long slowSpellMicros;
     private final RecentRate rate;
+    private final long startMicros;
     private long standsSinceMicros;
     private long sweptAtMicros = Long.MIN_VALUE;
 
@@ -34,7 +35,12 @@ public final class WaitForecast {
         this.slowSpellMicros = slowSpellMicros;
         // The backlog of a slow spell is largest at its end, when the rate from before it must still be known.
         rate = new RecentRate(2 * slowSpellMicros, nowMicros);
+        startMicros = nowMicros;
         standsSinceMicros = nowMicros;
+    }
+
+    public long ageMicros(long nowMicros) {
+        return nowMicros - startMicros;
     }
 
     public void onServed() {
@@ -58,6 +64,11 @@ public final class WaitForecast {
         }
     }
 
+    /** Returns how many calls it serves in so long, at its best recent rate. */
+    int servedIn(long micros) {
+        return rate.servedIn(micros);
+    }
+
     /** Returns for how long the queue has not been empty. */
     public long stoodMicros(long nowMicros) {
         return nowMicros - standsSinceMicros;
@@ -73,12 +84,17 @@ public final class WaitForecast {
     /**
      * Judges a call that waits, and returns after how long it should be tried again, or 0 if it may stay. A sweep asks this for all in
      * the queue at one time, oldest first, and so tells each one's place.
+     *
+     * @param isCut whether the queue's {@link Growth} has it cut for this call
      */
-    public long retryAfterMicrosIfRefused(long allowedMicros, long deadlineMicros, long nowMicros) {
+    public long retryAfterMicrosIfRefused(long allowedMicros, long deadlineMicros, boolean isCut, long nowMicros) {
         if (nowMicros != sweptAtMicros) {
             sweptAtMicros = nowMicros;
             kept = 0;
             rate.advance(nowMicros);
+        }
+        if (isCut && rate.microsToServe(kept) > Growth.keptMicros(slowSpellMicros)) {
+            return retryAfterMicros(kept);
         }
         boolean isRateKnown = stoodMicros(nowMicros) > allowedMicros;
         if (withLastThird(stoodMicros(nowMicros)) > allowedMicros
@@ -106,7 +122,7 @@ public final class WaitForecast {
         return ahead < ALWAYS_KEPT ? 0 : withLastThird(rate.microsToServe(ahead));
     }
 
-    private static long withLastThird(long micros) {
+    static long withLastThird(long micros) {
         return micros / 2 * 3;
     }
 }

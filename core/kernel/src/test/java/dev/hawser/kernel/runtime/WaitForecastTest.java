@@ -31,7 +31,8 @@ class WaitForecastTest {
     private long refusedOf(int calls) {
         return IntStream.range(0, calls)
                 .filter(call ->
-                        line.retryAfterMicrosIfRefused(DEADLINE_MICROS, nowMicros + DEADLINE_MICROS, nowMicros) > 0)
+                        line.retryAfterMicrosIfRefused(DEADLINE_MICROS, nowMicros + DEADLINE_MICROS, false, nowMicros)
+                                > 0)
                 .count();
     }
 }

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitsTest {
     private final Scene scene = new Scene(GatewaySettings.DEFAULT.withLimits(100, 2_000, 3_000));
@@ -385,7 +384,6 @@ class CommitsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andAfterThreeSecondsItsQueueIsShort() {
         overloadTheGroup(599);
     }

@@ -35,7 +35,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one session, or one identity, can take of a gateway. */
 class LimitsTest {
@@ -500,7 +499,6 @@ class LimitsTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void andSevenSecondsAreLongEnough() {
         assertOnlyALastingSpellRefuses(7_000);
     }

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Sixty processes each start five calls a second on a few hot keys, which can take about a third more. Each second of backlog
@@ -119,7 +118,6 @@ class HotKeyBacklogTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void norDoesItWaitForHalfOfIt() {
         assertThat(p99Millis(callsOfAFairlyRefusedOverload())).isLessThan(5_000);
     }
@@ -170,7 +168,6 @@ class HotKeyBacklogTest {
 
     /** Only some draws put so many callers on one key that they wait for over two thirds of their deadline. */
     @Test
-    @ExpectedToFail("journal/bugs/an-overload-costs-more-than-before.md")
     void norAreCallersOfWhomManyWantOneKey() {
         for (long seed = 1; seed <= 4; seed++) {
             var keys = new Dice(seed);

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.commits;
 
 import dev.hawser.kernel.objects.TxId;
+import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.wire.ToProcess;
 import dev.hawser.server.gateway.lane.Budget;
 import dev.hawser.server.gateway.lane.Caller;
@@ -10,6 +11,11 @@ import java.util.Map;
 
 /** A session that submits attempts, with its part of the lane's room for them. */
 public final class Committer {
+    /** What has piled up in a stall finds room sooner, once that has ended. */
+    private static final int EXCESS_TICKS = 5;
+
+    private static final int MOST_HELD_IN_EXCESS = 256;
+
     /** Those that have been sent an attempt that writes since the session's last {@code Acknowledge}. */
     final BitSet groupsUsed = new BitSet();
 
@@ -23,6 +29,12 @@ public final class Committer {
 
     private long askedAtMicros = Long.MIN_VALUE;
 
+    /** When it last found no room, and since when it has kept finding none although its attempts were being let through. */
+    private long noRoomAtMicros = Long.MIN_VALUE;
+
+    private long noRoomSinceMicros;
+    private long letThroughAtMicros = Long.MIN_VALUE;
+
     Committer(Caller caller, Budget.Account account, LargeAttempts large) {
         this.large = large;
         this.caller = caller;
@@ -35,6 +47,32 @@ public final class Committer {
             askedAtMicros = nowMicros;
             caller.send(new ToProcess.HoldBack());
         }
+    }
+
+    void onLetThrough(long nowMicros) {
+        letThroughAtMicros = nowMicros;
+    }
+
+    boolean tryTakeRoom(int bytes, boolean mayBeExcess, long nowMicros, Silence silence) {
+        if (!(mayBeExcess && isInExcess(nowMicros, silence)) && account.tryTake(bytes)) {
+            return true;
+        }
+        if (!hasLackedRoom(nowMicros, silence) || letThroughAtMicros < nowMicros - silence.microsOf(1)) {
+            noRoomSinceMicros = nowMicros;
+        }
+        noRoomAtMicros = nowMicros;
+        return false;
+    }
+
+    /** Tells whether it sends more than is served, though it has been asked not to, and has as much waiting as such a session may. */
+    private boolean isInExcess(long nowMicros, Silence silence) {
+        return heldBack.size() >= MOST_HELD_IN_EXCESS
+                && hasLackedRoom(nowMicros, silence)
+                && noRoomAtMicros - noRoomSinceMicros >= silence.microsOf(EXCESS_TICKS);
+    }
+
+    private boolean hasLackedRoom(long nowMicros, Silence silence) {
+        return noRoomAtMicros > nowMicros - silence.microsOf(EXCESS_TICKS);
     }
 
     void stopHolding(InFlight flight) {

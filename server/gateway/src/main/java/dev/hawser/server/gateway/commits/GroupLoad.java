@@ -1,5 +1,6 @@
 package dev.hawser.server.gateway.commits;
 
+import dev.hawser.kernel.runtime.Growth;
 import dev.hawser.kernel.runtime.RecentRate;
 import dev.hawser.kernel.runtime.Silence;
 import dev.hawser.kernel.runtime.WaitForecast;
@@ -40,10 +41,14 @@ final class GroupLoad {
     private final Silence silence;
     private final RecentRate rate;
     private final WaitForecast forecast;
+    private final Growth growth;
     private final Map<InFlight, Runnable> heldBack = new LinkedHashMap<>();
 
     /** The attempts that have been let through to the group, and have no verdict yet. */
     private int letThrough;
+
+    /** Whether it has grown for a whole slow spell. What it has taken stays, so it takes no more until the next tick. */
+    private boolean isGrowing;
 
     private int awaited;
     private long usualMicros;
@@ -53,6 +58,7 @@ final class GroupLoad {
         this.group = group;
         this.silence = silence;
         forecast = new WaitForecast(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);
+        growth = new Growth(silence.microsOf(SLOW_SPELL_TICKS), silence.microsOf(DEADLINE_TICKS));
         rate = new RecentRate(silence.microsOf(SLOW_SPELL_TICKS), nowMicros);
     }
 
@@ -68,6 +74,7 @@ final class GroupLoad {
         awaited--;
         rate.onServed();
         forecast.onServed();
+        growth.onServed();
         newestAnsweredMicros = Math.max(newestAnsweredMicros, askedAtMicros);
         usualMicros += (nowMicros - askedAtMicros - usualMicros) / 8;
     }
@@ -83,7 +90,7 @@ final class GroupLoad {
         if (isFull) {
             forecast.onRefused(deadlineMicros, nowMicros);
         }
-        return isFull;
+        return isFull || (isGrowing && !heldBack.isEmpty());
     }
 
     boolean hasRoom() {
@@ -135,5 +142,7 @@ final class GroupLoad {
     void tick(long nowMicros) {
         rate.advance(nowMicros);
         forecast.advance(nowMicros, heldBack.isEmpty());
+        growth.advance(nowMicros, awaited + heldBack.size());
+        isGrowing = growth.waitMicrosIfToBeCut(nowMicros, false) > 0;
     }
 }
