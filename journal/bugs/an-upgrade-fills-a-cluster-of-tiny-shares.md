@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** `GroupState.heapUse` added a share's own 1 KB to the objects. So `Heap.report` set aside half as much again for a log that those bytes never make, and as much again for a gateway's copy that nobody had asked for.
 
-**Fix.** They are a third kind of bytes, which counts once. A gateway's copy counts when it is made. The kilobyte that remains is really taken, and 0.6.0 ran out of memory for not counting it.
+**Fix.** They are a third kind of bytes, which counts once. A gateway's copy counts when it is made. The same upgrade now takes `DATA` to 33%, and writes go on. The kilobyte that remains is really taken, and 0.6.0 ran out of memory for not counting it.
 
 **Cost.** A cluster can now hold more tiny shares than one gateway can copy at once, and an open beyond 70% fails as before. For the same data a gateway has more room than it had.
 

@@ -39,8 +39,8 @@ These were seen once or only read, and none has been isolated. Some may have gon
 - Python takes a tuple key with other types of parts, and `Map.items` then raises for the whole map. Its `{"$record": {"a": 1}}` comes back as `{"a": 1}`. **The first was real, and is [fixed](../../bugs/python-cannot-list-tuples-of-two-forms.md).** The second is no bug, as both spell one stored record, and `$record` stays where it is needed.
 - In TypeScript, adding 0.2 to the decimal 0.10 through the shape `'number'` stores 0.30000000000000004, as in 0.6.0. **Real, and [fixed](../../bugs/typescript-adds-to-a-decimal-in-binary.md).**
 - A watch that began before the switch to version 12 knows no cluster for up to 120 s, so a restore in that time could take its view backwards. So could a restore behind a proxy that drops `Hawser-Request`. **Real in part, and [fixed](../../bugs/python-slips-into-a-cluster-that-was-not-named.md).**
-- An import with more shares than a batch writes its last notes in several commits, and a restore may fall between them.
-- `COPY (select row_to_json(t) …) TO` doubles backslashes, and the file is still valid JSON. PostgreSQL's `9.999999999999999e+22` makes a column of floats text.
+- An import with more shares than a batch writes its last notes in several commits, and a restore may fall between them. **It can, and nothing is lost or wrong.** Every share is whole by then. Some are restored open and the rest closed, where they never lapse, and a second run opens those and revives nothing. `ImporterTest.aBackupFromBetweenTheLastNotes…` shows it.
+- `COPY (select row_to_json(t) …) TO` doubles backslashes, and the file is still valid JSON. PostgreSQL's `9.999999999999999e+22` makes a column of floats text. **Both were real, and are fixed:** [the backslashes](../../bugs/an-import-doubles-the-backslashes-of-copied-json.md) and [the floats](../../bugs/a-column-of-large-floats-imports-as-text.md).
 - TypeScript of 0.5.0 reorders overlapping writes of one entry. Not tried: that order is kept by the client, so only its upgrade can help.
 
 ### Servers
@@ -51,7 +51,7 @@ These were seen once or only read, and none has been isolated. Some may have gon
 - A firewall that blocks only new connections leaves the heartbeats sound.
 - Both twins may exit, as any one server's verdict is final. That did not happen in 20 tries.
 - A reader that opens 30,000 small shares on a server with both roles may make the cluster full.
-- A sample from an admin's write lifts a share's default limit until the next sample.
+- A sample from an admin's write lifts a share's default limit until the next sample. From 45% on, [the limit of the identity](../../bugs/a-token-for-many-shares-fills-the-cluster.md) now holds besides, which no other writer lifts.
 - `Server.holdsUpLedGroups` excuses a slow disk if the server leads any group.
 - A server that gets SIGTERM under HTTP load logs `rejectedExecution` errors.
 
@@ -65,7 +65,7 @@ These were seen once or only read, and none has been isolated. Some may have gon
 - A consumer that was made in a lost site's last two seconds is not restored. Its stored position is then refused, but without the position at which the new history begins.
 - A backup with 4,096 revocations may not restore without `--keep-tokens`.
 - `recover install` moves the fetched keys away, so a recovery during the provider's outage lets nobody in.
-- A backup of 0.6.0 with many small shares may not fit into new servers of the same size.
+- A backup of 0.6.0 with many small shares may not fit into new servers of the same size. A share now counts [1 KB more than there, and not 2.7](../../bugs/an-upgrade-fills-a-cluster-of-tiny-shares.md).
 
 ## Not tried
 
