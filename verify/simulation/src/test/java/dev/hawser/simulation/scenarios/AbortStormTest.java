@@ -6,19 +6,22 @@ import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
 import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
+import dev.hawser.simulation.cluster.Wiretap;
 import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.SimulatedProcess;
 import dev.hawser.simulation.world.Timeline;
 import dev.hawser.simulation.world.Weather;
 import dev.hawser.simulation.world.Work;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A quarter of the port's hot berth, whose stores pay for their work. Once its entries queue, every edit needs a turn. If those turns
@@ -50,25 +53,48 @@ class AbortStormTest {
         assertCalmAfterASlowSpell(new Work(30_000, 300), 6, 4, 5);
     }
 
-    /** Its lane cannot carry the turns of a short queue either, so they must not come back to it before that has gone. */
+    /** Its lane could not carry the turns of even a short queue. */
     @Test
     void soIsOneWhoseLeaderHasHalfAsMuchToSpare() {
         assertCalmAfterASlowSpell(new Work(60_000, 600), 3, 2, 8);
     }
 
-    /** The calm load still fits, but the header's queue then waits behind the entries' and does not drain. */
+    /** The calm load takes over four fifths of it, so a queued edit must cost less than a calm one. */
     @Test
-    @ExpectedToFail("journal/bugs/the-abort-storm.md")
     void andOneWhoseLeaderHasStillLess() {
         assertCalmAfterASlowSpell(new Work(60_000, 850), 3, 4, 8);
     }
 
-    private void assertCalmAfterASlowSpell(Work work, int timesAsSlow, int slowSeconds, int secondsToDrain) {
+    @Test
+    void anEditThatHasToQueueCostsTheLeaderOneRequestAndOneAttempt() {
+        Writers crowd = begin(new Work(60_000, 2_000));
+        offer(crowd, 3);
+        Map<Class<?>, Integer> sent = new HashMap<>();
+        story.cluster.meshes().tap((from, to, parcel) -> {
+            if (gateways.stream().anyMatch(gateway -> gateway.id() == from)) {
+                Wiretap.unpack(to, parcel).forEach(message -> sent.merge(message.getClass(), 1, Integer::sum));
+            }
+            return true;
+        });
+
+        List<Call> calls = offer(crowd, 2);
+
+        assertThat(millisAt(calls, 10)).as("they do queue").isGreaterThan(500);
+        assertThat(sent.get(ToGroup.QueueForTurn.class)).isLessThan(calls.size());
+        assertThat(sent.get(ToGroup.Validate.class)).isLessThan(calls.size());
+    }
+
+    private Writers begin(Work work) {
         gateways.forEach(SimulatedServer::start);
         story.cluster.awaitReady();
         var crowd = new Writers(story, WRITERS, gateways);
         story.cluster.network().setWeather(Weather.calm(1_500));
         story.cluster.stores().forEach(store -> store.process().setWork(work));
+        return crowd;
+    }
+
+    private void assertCalmAfterASlowSpell(Work work, int timesAsSlow, int slowSeconds, int secondsToDrain) {
+        Writers crowd = begin(work);
         offer(crowd, 2);
         List<Call> calm = offer(crowd, 1);
 

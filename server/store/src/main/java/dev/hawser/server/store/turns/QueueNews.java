@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Says which keys of a share have queues, to the lanes whose processes lose or ask for turns there. Their calls on those keys then ask for
  * a turn at once, so a call that has to queue costs one attempt. A process could not tell such a queue from a slow leader by itself.
  *
- * <p>Hot keys are left out, as they have hints of their own. Once the queues have gone, empty news follow for a while. They end what the
- * processes have heard.
+ * <p>Hot keys are left out, as they have hints of their own. Once the queues have gone, empty news end what the
+ * processes have heard. They go on for a while, and until a hot key has worked off what has piled up meanwhile.
  */
 final class QueueNews {
     private static final int EDITION_TICKS = 2;
@@ -53,6 +53,10 @@ final class QueueNews {
         }
     }
 
+    boolean areCurrent() {
+        return byShare.values().stream().anyMatch(edition -> edition.endsAtMicros > host.nowMicros());
+    }
+
     void tick() {
         for (Edition edition : byShare.values()) {
             if (isOld(edition) && edition.endsAtMicros <= host.nowMicros()) {
@@ -71,10 +75,12 @@ final class QueueNews {
                 ? List.of()
                 : queuesIn(share, TurnClaims.QUEUE).limit(MAX_KEYS).toList();
         long endsAtMicros = last == null ? now : last.endsAtMicros;
+        boolean goesOn = endsAtMicros > now
+                && claims.queuesIn(share, LONG_QUEUE).findAny().isPresent();
         var edition = new Edition(
                 new ToLane.Queues(share, KeyFilter.of(keys)),
                 now,
-                keys.isEmpty() ? endsAtMicros : now + silence.microsOf(EMPTY_TICKS),
+                keys.isEmpty() && !goesOn ? endsAtMicros : now + silence.microsOf(EMPTY_TICKS),
                 new HashSet<>());
         byShare.put(share, edition);
         return edition;
