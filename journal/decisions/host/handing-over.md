@@ -65,6 +65,14 @@ Our first version handed over at once. When all servers were stopped together, i
 
 A loop that is over 60% busy has another thread write for it, on connections of that thread's own. Those were dialled at the first such message, which waited for the handshake with all behind it. A successor first needs them a quarter of a second after its election, with a backlog, while twenty gateways dial it too. So does a follower that has to feed all gateways. The loop now writes by itself until the other connection is up. We found this by reading, and `NettyMeshTest` shows it, but we have not timed it.
 
+## A successor freezes no share
+
+An attempt whose snapshot is older than the term makes the leader look for keys of another type in its collection. That read a range of the decided share, which forks the share, and the next write to each of its pages then copies that. A backlog does so to all shares at once. With 400 small shares, the look-ups took 3% of the successor's thread in its first 1.5 s, and the copies 6% of its objects' thread. The port's shares have five times the pages. The look-up now reads the applied share, since the term's own writes are noted anyway.
+
+## Hubs leave a returning leader alone
+
+A leader that wakes from a freeze says at first that it is fit, and is called so again as soon as it is within 0.3 s of the log. Half of the hubs then turned to it, as they do not to a follower that has just failed them. They now prefer any follower that has been up for five seconds.
+
 ## Losing a leader, for comparison
 
 `--fault freeze-server` at the same size: a view stalled for 828 ms at most, commits for 452, all was normal after 0.9 s, and nothing failed. Another run, at `--scale 0.02`, lost half its cores to other work and was

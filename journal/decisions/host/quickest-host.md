@@ -24,7 +24,7 @@ These are the stores of one run of full `peak`. Store 1 led.
 | The control loop | 0.04 | 0.05 | 0.04 |
 
 - **The withheld part** is the kernel's own count, over the used and withheld time together. A follower wants less time than a leader, so withheld cores alone would flatter it. We had passed over this count because it misses a throttled container and not every host reports it. That speaks for keeping the stalls beside it, and not against reading it.
-- **The speed** is what the objects' thread takes. All replicas change the same objects, whichever leads, so that is a benchmark of real work which costs nothing. In the earlier pair of machines it was 0.23 and 0.38, beside their 39 and 57% as leaders. It counts only between stores with the same groups, and from a twenty-fifth of a core.
+- **The speed** is what the objects' thread takes. All replicas change the same objects, whichever leads, so that is a benchmark of real work which costs nothing. In the earlier pair of machines it was 0.23 and 0.38, beside their 39 and 57% as leaders. It counts only between stores with the same groups, and while it takes a twelfth of a core on all their replicas.
 - **A wrong guess:** that the cost of an idle thread's waking would show a machine's speed, even without load. It mostly follows the withheld time.
 - A shorter grace for the stalls would see short slices, but also the waits for a core on a busy leader's own machine.
 
@@ -48,6 +48,13 @@ The directory's leader adds up the logarithm of the leader's slowness over 1.25 
 So nearly any such rule takes away over half of the bad time, even if a move is dear. A margin of 1.5 would do for withheld time, but would keep the lead on store 2 above. What is left is mostly the time in which all three hosts are bad.
 
 The same comparison orders the followers in an election and a hand-over, after their stalls and a far longer way.
+
+## On real machines
+
+In four runs the lead moved under load only to a better machine by the samples, at most twice a minute. Two things went wrong.
+
+- **It went to the worst machine before and after the load,** for factors of 2.2 and 3.6. The objects' thread also reads the copies that gateways ask for. So the leader's was at 0.2 to 0.5 cores, while the followers' averages of five seconds were on their way down to nothing. Speeds are now those of the last second, and count only while every replica is applying.
+- **After a frozen leader, the worst machine won the election,** as we infer by its longer log. It made 19, 20, 40, 48, 47, 45, 37, 29 and 39 thousand of the 58 offered, with its thread full at 14 µs a commit, until the rule moved the lead. Its successor made 23, 54 and 76, at 10 µs. A winner that is clearly the slower now hands over at its first tick.
 
 ## What it costs
 

@@ -4,12 +4,14 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.Replica;
 import dev.hawser.replication.ReplicaStatus;
+import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.GroupEntry;
 import dev.hawser.server.directory.Layout;
 import dev.hawser.server.peers.Paths;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,8 @@ final class LeadTransfers {
     /** A follower of a busy group takes about this long to practise leading. */
     private static final long WARM_MICROS = Micros.ofSeconds(90);
 
+    private static final long YIELD_PERIOD_MICROS = Micros.ofSeconds(10);
+
     private static final long CLEARLY_LATER_MICROS = Micros.ofSeconds(10);
 
     private final Control control;
@@ -34,6 +38,8 @@ final class LeadTransfers {
     private long nextExplanationMicros = Long.MIN_VALUE;
     private int handOvers;
     private boolean stopping;
+    private int lastLeader;
+    private long nextYieldMicros = Long.MIN_VALUE;
 
     LeadTransfers(Control control, int group, Loop loop, Replica replica) {
         this.control = control;
@@ -50,7 +56,8 @@ final class LeadTransfers {
     }
 
     /** A server that is stopping hands over before its heartbeat says so, and must not be handed the lead straight back. */
-    void tickAsFollower() {
+    void tickAsFollower(int leader) {
+        lastLeader = leader == 0 || leader == control.self() ? lastLeader : leader;
         if (!stopping) {
             nextHandOverMicros = Math.max(
                     nextHandOverMicros,
@@ -60,7 +67,8 @@ final class LeadTransfers {
 
     /** Hands the lead over if that is due. A leader is stuck if it has long been unable to apply its log. */
     void tickAsLeader(ReplicaStatus status, Layout layout, boolean isStuck) {
-        if (loop.nowMicros() < nextHandOverMicros) {
+        boolean isNew = lastLeader != 0;
+        if (!isNew && loop.nowMicros() < nextHandOverMicros) {
             return;
         }
         GroupEntry entry = layout.group(group);
@@ -73,7 +81,15 @@ final class LeadTransfers {
                 .filter(voter -> active.contains(voter) && entry.wanted().contains(voter))
                 .toList();
         int preferred = entry.preferredLeader();
-        if (stopping || isStuck) {
+        if (isNew) {
+            if (preferred != control.self()) {
+                yieldToQuicker(welcome, layout);
+            }
+            lastLeader = 0;
+        }
+        if (loop.nowMicros() < nextHandOverMicros) {
+            return;
+        } else if (stopping || isStuck) {
             handOver(
                     withTimeToSpare(welcome.isEmpty() ? fit : welcome),
                     control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));
@@ -84,6 +100,29 @@ final class LeadTransfers {
             handOver(withTimeToSpare(welcome), control.paths().silence().microsOf(HAND_OVER_PAUSE_TICKS));
         } else if (welcome.contains(preferred) && paths.liveness().isFarBusier(preferred)) {
             explainWaitFor(preferred);
+        }
+    }
+
+    /**
+     * An election goes to the longest log, whatever its machine. One that is clearly the worse passes the lead on before it has begun on the
+     * backlog. Servers may disagree on which is worse, so it does that only now and then.
+     */
+    private void yieldToQuicker(List<Integer> welcome, Layout layout) {
+        List<Integer> stores = Stream.concat(
+                        Stream.of(control.self()), welcome.stream().filter(voter -> voter != lastLeader))
+                .toList();
+        List<Integer> slower = RoundTrips.slowerOf(stores, control);
+        if (group != Directory.GROUP
+                && loop.nowMicros() >= nextYieldMicros
+                && slower.contains(control.self())
+                && SlowHosts.slowerOf(stores, control.paths().liveness(), layout)
+                        .contains(control.self())) {
+            nextYieldMicros = loop.nowMicros() + YIELD_PERIOD_MICROS;
+            handOver(
+                    withTimeToSpare(stores.stream()
+                            .filter(store -> !slower.contains(store))
+                            .toList()),
+                    control.paths().silence().microsOf(FIRST_HAND_OVER_PAUSE_TICKS));
         }
     }
 

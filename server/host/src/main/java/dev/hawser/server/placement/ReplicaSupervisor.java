@@ -156,7 +156,7 @@ final class ReplicaSupervisor {
         if (status.role() != Role.LEADER
                 || directory == null
                 || directory.layout().isRetired(group)) {
-            transfers.tickAsFollower();
+            transfers.tickAsFollower(status.leader());
             return;
         }
         if (voterChanges.lacksWatermarkOf(directory)) {

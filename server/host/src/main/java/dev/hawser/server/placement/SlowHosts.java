@@ -50,7 +50,7 @@ final class SlowHosts {
     static List<Integer> slowerOf(List<Integer> stores, Liveness liveness, Layout layout) {
         ToDoubleBiFunction<Integer, Integer> factor = (one, other) -> liveness.paceOf(one)
                 .expected()
-                .timesAsSlowAs(liveness.paceOf(other).expected(), haveSameWork(one, other, layout));
+                .timesAsSlowAs(liveness.paceOf(other).expected(), haveSameWork(one, other, liveness, layout));
         return stores.stream()
                 .filter(liveness::isUp)
                 .reduce((best, next) -> factor.applyAsDouble(best, next) > 1 ? next : best)
@@ -90,13 +90,19 @@ final class SlowHosts {
 
     private double factorOf(int leader, int follower, Layout layout) {
         return liveness.paceOf(leader)
-                .timesAsSlowAs(liveness.paceOf(follower).expected(), haveSameWork(leader, follower, layout));
+                .timesAsSlowAs(liveness.paceOf(follower).expected(), haveSameWork(leader, follower, liveness, layout));
     }
 
-    private static boolean haveSameWork(int one, int other, Layout layout) {
+    /** The same threads also read copies of shares. If one of the replicas has little to apply, the others must be doing that. */
+    private static boolean haveSameWork(int one, int other, Liveness liveness, Layout layout) {
         return layout.groups().stream()
                 .filter(group -> group.number() != Directory.GROUP)
                 .map(GroupEntry::holders)
-                .allMatch(holders -> holders.contains(one) == holders.contains(other));
+                .filter(holders -> holders.contains(one) || holders.contains(other))
+                .allMatch(holders -> holders.contains(one)
+                        && holders.contains(other)
+                        && holders.stream()
+                                .filter(liveness::isUp)
+                                .allMatch(holder -> liveness.paceOf(holder).isApplying()));
     }
 }

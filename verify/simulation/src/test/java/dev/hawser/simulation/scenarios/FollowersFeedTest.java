@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.kernel.bytes.ByteWriter;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.kernel.wire.Message;
 import dev.hawser.replication.message.Envelope;
 import dev.hawser.replication.message.Message.Synced;
@@ -297,6 +298,22 @@ class FollowersFeedTest {
         mend.run();
         story.passMillis(2_000);
         assertThat(followerAnswersAHub()).isTrue();
+    }
+
+    /** It says at first that it is fit, and only then finds out how far behind it is. */
+    @Test
+    void hubsTurnToALeaderThatHasBeenFrozenOnlyOnceItHasHadTimeToCatchUp() {
+        crowd();
+        stopWriterOn(story.cluster.server(leader));
+        story.cluster.server(leader).process().pause(Micros.ofSeconds(4));
+        story.passMillis(4_100);
+        sent.clear();
+
+        story.passMillis(3_000);
+        assertThat(sources().values()).filteredOn(source -> source == leader).hasSizeLessThanOrEqualTo(1);
+
+        story.passMillis(6_000);
+        assertThat(sources().values()).filteredOn(source -> source == leader).hasSize(3);
     }
 
     @Test

@@ -60,6 +60,18 @@ class QuickestHostTest {
         assertThat(leader()).isEqualTo(followers.get(quickest));
     }
 
+    /** After a load, the lead of a real cluster went to its worst machine. */
+    @Test
+    void readingCopiesForGatewaysIsNoSignOfASlowMachine() {
+        first.setHost(0, 500);
+        followers.get(0).setHost(0, 120);
+        followers.get(1).setHost(0, 3);
+        assertThat(movesIn(20, () -> {})).isZero();
+
+        stores.forEach(store -> store.setHost(0, USUAL_MILLICORES));
+        assertThat(movesIn(20, () -> {})).isZero();
+    }
+
     @Test
     void butNotOnOneThatIsFarAway() {
         followers.forEach(store -> story.cluster.meshes().makeLate(store.id(), 20_000));
@@ -84,6 +96,20 @@ class QuickestHostTest {
         story.passMillis(600);
 
         assertThat(leader()).isEqualTo(followers.get(better));
+    }
+
+    @Test
+    void aSlowMachineThatWinsByItsLongerLogPassesTheLeadOnAtOnce() {
+        SimulatedServer better = followers.get(0);
+        followers.get(1).setHost(30, 400);
+        story.passMillis(5_000);
+        story.cluster.meshes().tap((from, to, parcel) -> from != first.id() || to.server() != better.id());
+        story.passMillis(40);
+        first.cutPower();
+        story.passMillis(750);
+
+        assertThat(leader()).isEqualTo(better);
+        assertThat(movesIn(10, () -> {})).isZero();
     }
 
     /** Each host's loss is drawn anew every two seconds. */

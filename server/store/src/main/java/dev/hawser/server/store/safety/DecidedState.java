@@ -123,6 +123,11 @@ final class DecidedState extends GroupView implements DecidedWrites {
     }
 
     @Override
+    public ShareView appliedShare(int id) {
+        return applied.share(id);
+    }
+
+    @Override
     ShareView shareToWrite(int id) {
         return writes.over(id);
     }

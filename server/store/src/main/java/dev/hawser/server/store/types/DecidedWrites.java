@@ -14,6 +14,9 @@ public interface DecidedWrites {
 
     ShareView share(int id);
 
+    /** Returns the share without the batches that are not yet applied. Its ranges can be read without freezing it. */
+    ShareView appliedShare(int id);
+
     /** Returns a key of the span that has been written after the time, or null. */
     @Nullable
     Key writtenAfter(int share, Span span, long time);

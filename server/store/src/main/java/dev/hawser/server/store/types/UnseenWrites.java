@@ -112,7 +112,8 @@ public final class UnseenWrites {
         }
         return hadRivals.computeIfAbsent(
                 new InShare(share, collection.prefix()),
-                unused -> collection.rangesOfOtherTypes().stream().anyMatch(other -> hasAny(share, other)));
+                unused -> collection.rangesOfOtherTypes().stream()
+                        .anyMatch(other -> decided.appliedShare(share).objects().firstIn(other) != null));
     }
 
     public @Nullable Obstacle obstacleTo(Attempt attempt) {

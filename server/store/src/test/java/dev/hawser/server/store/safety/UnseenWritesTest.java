@@ -96,6 +96,27 @@ class UnseenWritesTest {
         assertThat(leavers).as("only the key of another type").containsExactly(backlog.get(100));
     }
 
+    /** After a freeze, the first write to each page of the share would copy that. */
+    @Test
+    void andFreezesNoShare() {
+        var group = new ScriptedGroup();
+        CollectionKey jobs = CollectionKey.of("jobs", CollectionKind.INTEGER_MAP);
+        Attempt old = group.attempt(put(jobs.keyOf(1L)));
+        group.commit(group.attempt(put(jobs.keyOf(1L))));
+        GroupState state = group.state();
+        long bytesBefore = state.share(SHARE).releasedBytes();
+        group.commit(group.attempt(put(jobs.keyOf(1L))));
+        long releasedBytes = state.share(SHARE).releasedBytes();
+        var decider = new Decider(state, state.term + 2);
+        Decider.Draft draft = decider.begin(state.last() + 10, 0, 0);
+
+        assertThat(ScriptedGroup.tryCommit(draft, new Command.Validate(List.of(1), old, false)))
+                .isPositive();
+        decider.onApplied(Applier.apply(state, state.index() + 1, draft.finish()));
+
+        assertThat(state.share(SHARE).releasedBytes() - releasedBytes).isEqualTo(releasedBytes - bytesBefore);
+    }
+
     @Test
     void aMapWithTwoTypesCanStillBeRestored() {
         var group = new ScriptedGroup();
