@@ -337,7 +337,7 @@ final class UnappliedWrites {
         public boolean apply(Change change, long time) {
             if (change instanceof Change.Delete) {
                 long row = rowOf(change.key());
-                if (row < 0 ? sizeOf(change.key()) < 0 : pending.change(row) instanceof Change.Delete) {
+                if (row < 0 ? sizeOf(change.key()) < 0 : !pending.leavesObject(row)) {
                     return false;
                 }
             }

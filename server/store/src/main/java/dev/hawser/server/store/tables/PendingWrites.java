@@ -141,6 +141,11 @@ public final class PendingWrites {
                 : (Change) write;
     }
 
+    /** Tells whether the key is present after its last row. Unlike the object itself, that takes no look into the share. */
+    public boolean leavesObject(long row) {
+        return !(change(row) instanceof Change.Delete);
+    }
+
     /** Replaces a row's write by a put of the object that it has led to, which exceeds its share's largest by so much. */
     public void settle(long row, Change.Put put, long excessBytes) {
         rows.attach(row, put);

@@ -125,6 +125,23 @@ class LaggingSharesTest {
     }
 
     @Test
+    void aKeyThatHasJustBeenPatchedIsDeletedOnceWithoutCatchingUp() {
+        state.shareWorkWith(List.<Executor>of(task -> {}), 0);
+        Key key = Key.of("a");
+        Decider.Draft first = decider.begin(last, 0, 0);
+        assertThat(ScriptedGroup.tryCommit(first, attempt(0, List.of(), new Change.Patch(key, KNOWN))))
+                .isPositive();
+        apply(first.finish());
+
+        Decider.Draft second = decider.begin(last, 0, 0);
+        assertThat(ScriptedGroup.tryCommit(second, attempt(0, List.of(), new Change.Delete(key))))
+                .isPositive();
+        assertThat(ScriptedGroup.tryCommit(second, attempt(0, List.of(), new Change.Delete(key))))
+                .isZero();
+        assertThat(state.objectCount()).isZero();
+    }
+
+    @Test
     void theHelperReadsALargeShareEvenIfNothingLags() {
         commit(new Change.Put(Key.of("a"), Fields.of("a", new byte[100_000])));
         Deque<Runnable> helper = new ArrayDeque<>();
