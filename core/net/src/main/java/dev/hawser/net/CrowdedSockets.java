@@ -10,7 +10,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ final class CrowdedSockets implements IoHandler {
     private final IoHandler urgent;
     private final int socketsPerPass;
     private final LongSupplier clock;
-    private final Map<IoHandle, Socket> byChannel = new IdentityHashMap<>();
+    private final IdentityHashMap<IoHandle, Socket> byChannel = new IdentityHashMap<>();
 
     /** Those whose urgency may differ from what the second set has. It is only brought up to date for a crowd. */
     private final Queue<Socket> changed = new ArrayDeque<>();
