@@ -13,8 +13,8 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** In both clients, the other keys of a hot share keep off the shortcut for 5 s after a turn on one of them has waited over 100 ms. While the last such turn waited so long, a loser also skips its second try, which the tickets would hold off. The rule that lowered the allowed delay is deleted.
 
-A first form sent only the next turn by the gateway. That ended the tester's storm, but the simulation then showed [a milder one](../decisions/client/what-a-queued-turn-costs.md#options) that lasted.
+A first form sent only the next turn by the gateway. That ended the tester's storm, but the simulation then showed [a milder one](../decisions/client/what-a-queued-turn-costs.md#options) that lasted. [The leader's word](../decisions/store/a-turn-that-has-waited.md) has since replaced both rules, and those keys never use the shortcut.
 
 **Cost.** Calm turns keep their shortcut. A turn in a queue, or soon after one, takes two more hops. The deleted rule had once gained an eighth in an overload on four busy cores ([8,000 commits a second for 7,000](../decisions/client/a-burst-only-waits.md#is-the-window-a-limit)), and nothing on 32.
 
-**Test.** `AbortStormTest` gives the simulated stores a cost for their work, and slows the leader for four seconds. With 0.6.0's clients the entries never drain, with three seeds of three, and its second story fails with the first form of the fix. The rules themselves are in `ShortcutTest.theSharesOtherKeysKeepOffTheShortcut…` and `aLoserTriesAgain…`, with twins in `shortcuts.test.ts`.
+**Test.** `AbortStormTest` gives the simulated stores a cost for their work, and slows the leader for four seconds. With 0.6.0's clients the entries never drain, with three seeds of three, and its second story fails with the first form of the fix. The rules themselves are in `ShortcutTest.theSharesOtherKeysTakeTheirTurnsByTheGateway` and `aLoserTriesAgain…`, with twins in `shortcuts.test.ts`.

@@ -4,7 +4,7 @@ Reports: K23. Harm: broken promise. State: partly fixed.
 
 **Found by** runs of `peak` on 43 to 500 machines. It had no page until a review of 0.6.0.
 
-**For users.** At full load on busy hosts, the calls on a hot share can queue for seconds and fail, with no fault. The known causes are fixed for its entries, but no run at full size has shown that, and a single object that is rewritten 100 times a second can still fall behind.
+**For users.** At full load on hosts that withhold much of their time, turns on a hot share can take so long that its calls queue for seconds and fail, with no fault. A single object that is rewritten 100 times a second falls behind first.
 
 **How it showed.** Calm runs failed 6,420, 18,787 and, on 500 machines, 186,129 calls. On 43 machines with bad hosts, 0.6.0 failed 580,069 in two minutes. An edit waited 3 to 7 s for its turn, and made three attempts. The leader's lane sent the hot writers over 80 MB a second, which was nearly their whole stream a second time. The state outlasted its cause by half a minute or more.
 
@@ -19,6 +19,8 @@ Reports: K23. Harm: broken promise. State: partly fixed.
 | Failed ordinary calls | 65,631 | 17 | 0 | 295,833 |
 | The header's failed calls, of about 6,000 | 3,686 | 4,181 | 1,894 | 4,595 |
 
-**What is left.** The header failed in all four runs, also before the fault. Nearly all the ordinary failures of the first were one driver's, whose host withheld half of its time. And a queued edit still costs more than a calm one, so a leader with little to spare still has two states. [What a queued turn costs](../decisions/client/what-a-queued-turn-costs.md) has the counts and the next steps. The page stays open until real machines show the storm's end.
+**The second fix.** [A turn now costs no more when it has waited](../decisions/store/a-turn-that-has-waited.md). The leader names the keys that have queues, so a queued edit takes one request and one attempt. In the simulation a leader that is four fifths busy works off a slow spell, and the whole berth keeps its rate under a leader with an eighth of its time.
 
-**Test.** `AbortStormTest` shows the storm in the simulation, and its end. Its story of a leader with little to spare is expected to fail. `hawser bench peak --fault stutter-spell` starts one on real processes.
+**What is left.** It is no longer a state that keeps itself, but a limit. A hot object needs a handoff of under 10 ms, and the entries a turn of under 53. On bad hosts the header missed that in every run, and on very bad ones the entries did too. The page stays open until real machines fail no call where the prototype fails none.
+
+**Test.** `AbortStormTest` shows the storm in the simulation, and its end. Its story in which the header must keep its rate while the entries drain is expected to fail. `hawser bench peak --fault stutter-spell` starts a queue on real processes.

@@ -1,6 +1,6 @@
 # A second try, and then the shortcut
 
-**Status: current.** It replaces [entries-by-shortcut](entries-by-shortcut.md). While the entries queue, they have [neither the second try nor the shortcut](what-a-queued-turn-costs.md).
+**Status: current.** It replaces [entries-by-shortcut](entries-by-shortcut.md). The entries [no longer use the shortcut](../store/a-turn-that-has-waited.md), and have no second try while they queue.
 
 ## The problem
 

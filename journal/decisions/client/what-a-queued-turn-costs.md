@@ -1,6 +1,6 @@
 # What a queued turn costs
 
-**Status: current.** It corrects [hopeful-turns](hopeful-turns.md#the-entries-backlog), which said that a frame cannot grow with the wait, and adds two exceptions to [a-second-try](a-second-try.md).
+**Status: replaced** by [a-turn-that-has-waited](../store/a-turn-that-has-waited.md), which carries out its next steps and deletes its two rules. It corrects [hopeful-turns](hopeful-turns.md#the-entries-backlog), which said that a frame cannot grow with the wait, and adds two exceptions to [a-second-try](a-second-try.md).
 
 ## The problem
 

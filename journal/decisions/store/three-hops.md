@@ -1,6 +1,6 @@
 # A handoff in three hops
 
-**Status: current.** It builds on [counting-followers](../replication/counting-followers.md) and on [shortcut](../client/shortcut.md).
+**Status: current,** but a follower now [sends one frame](a-turn-that-has-waited.md) for a turn. It builds on [counting-followers](../replication/counting-followers.md) and on [shortcut](../client/shortcut.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
  * shortcut is only ever a faster way: whatever goes wrong with one, the main session does the work instead.
  *
  * <p>The time from one commit on an object to the next, while somebody waits, is a <b>handoff</b>. Through a gateway it
- * takes six hops. A leader calls a key <b>hot</b> while different processes ask for turns on it over 20 times a second,
+ * takes six hops. A leader calls a key <b>hot</b> while different processes ask for turns on it over 20 times a second, up to eight in a share,
  * and the key's writers then open a second session to the leader's own server, a <b>shortcut</b>, which takes four. It
  * holds only the shares of that one group, and the hub there keeps only their latest entries.
  *

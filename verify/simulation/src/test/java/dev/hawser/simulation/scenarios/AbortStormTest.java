@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A quarter of the port's hot berth, whose stores pay for their work. Once its entries queue, every edit needs a turn. If those turns
@@ -63,6 +64,29 @@ class AbortStormTest {
     @Test
     void andOneWhoseLeaderHasStillLess() {
         assertCalmAfterASlowSpell(new Work(60_000, 850), 3, 4, 8);
+    }
+
+    /** Each handoff waits in the leader's inbox, which the entries keep full. */
+    @Test
+    @ExpectedToFail("journal/bugs/the-abort-storm.md")
+    void theHeaderKeepsItsRateWhileTheEntriesDrain() {
+        var work = new Work(60_000, 850);
+        Writers crowd = begin(work);
+        offer(crowd, 2);
+        SimulatedProcess leader = story.leaderOf("share0").process();
+        leader.setWork(work.times(3));
+        offer(crowd, 4);
+        leader.setWork(work);
+        long before = headersIn(crowd);
+
+        offer(crowd, 2);
+
+        assertThat(headersIn(crowd) - before).isGreaterThan((long) (2_000 * HEADERS_PER_MILLI));
+    }
+
+    private static long headersIn(Writers crowd) {
+        Writer any = crowd.all.get(0);
+        return any.share("share0").counter("header").get(any.client.hawser().snapshot());
     }
 
     @Test
