@@ -5,7 +5,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 
 | Bug | Reports | Harm | State |
 |---|---|---|---|
-| [A backlog whose last call fails can end out of order](a-backlog-whose-last-call-fails-ends-out-of-order.md) | a review | lost data | open |
+| [A backlog whose last call fails can end out of order](a-backlog-whose-last-call-fails-ends-out-of-order.md) | a review | lost data | fixed |
 | [A continuous backup that is catching up erases its folder's quotas and colocations](a-backup-that-catches-up-forgets-quotas-and-colocations.md) | issue 78 | lost data | fixed |
 | [A blind TypeScript write undid a change of a field's type that it had not seen yet](a-blind-typescript-write-races-a-change-of-type.md) | 51 | lost data | fixed |
 | [A blocking call that had ended as unknown committed over the thread's next](a-blocking-call-that-ends-unknown-commits-over-the-next.md) | a tester | lost data | fixed |
@@ -92,7 +92,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A copy that TypeScript builds field by field can lack the unknown fields of an original that stays](a-typescript-copy-lacks-unknown-fields.md) | K6 | lost data | fixed |
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
-| [A TypeScript union hides a member's new field](a-typescript-union-hides-a-members-new-field.md) | none | lost data | open |
+| [A TypeScript union hides a member's new field](a-typescript-union-hides-a-members-new-field.md) | none | lost data | fixed |
 | [In TypeScript, a last put of the old value was overtaken](a-typescript-write-of-the-old-value-is-overtaken.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
 | [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
@@ -184,10 +184,12 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
 | [A body read half of its own update](a-body-reads-half-of-its-own-update.md) | a tester | wrong answer | fixed |
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
+| [A column of large or tiny floats was imported as text](a-column-of-large-floats-imports-as-text.md) | none | wrong answer | fixed |
 | [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
 | [A consumer gets the parts of an import](a-consumer-gets-the-parts-of-an-import.md) | none | wrong answer | partly fixed |
 | [A continuous backup that ran during a whole restore offers its half-filled moments](a-continuous-backup-restores-half-of-a-restore.md) | none | wrong answer | fixed |
+| [A converter's constant carries another record's unknown fields](a-converters-constant-carries-unknown-fields.md) | none | wrong answer | fixed |
 | [A file with one corrected row puts a moved container back](a-corrected-file-revives-entries.md) | none | wrong answer | fixed |
 | [A counter wraps around](a-counter-wraps-around.md) | C17 | wrong answer | fixed |
 | [A table gives one map the types of another](a-csv-gives-one-map-the-types-of-another.md) | none | wrong answer | fixed |
@@ -265,7 +267,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A field that was renamed or misspelt was read as zero](a-renamed-field-reads-as-zero.md) | 61 | wrong answer | fixed |
 | [A renamed text or nested field was read as null](a-renamed-text-field-reads-as-null.md) | none | wrong answer | fixed |
 | [With an authority's earlier and renewed certificates in one file, servers say at random that theirs has expired](a-renewed-authority-counts-as-expired.md) | none | wrong answer | fixed |
-| [A reordered key passes where there is no note](a-reordered-key-passes-where-no-note-is-left.md) | none | wrong answer | open |
+| [A reordered key passes where there is no note](a-reordered-key-passes-where-no-note-is-left.md) | none | wrong answer | partly fixed |
 | [A key whose components were reordered read another entry](a-reordered-key-reads-another-slot.md) | 61 | wrong answer | fixed |
 | [An import that is run again brings back what has been deleted](a-repeated-import-revives-entries.md) | none | wrong answer | fixed |
 | [A second, wider `restore --shares` leaves references dead or pointing at live shares](a-repeated-share-restore-leaves-references-wrong.md) | issue 78 | wrong answer | fixed |
@@ -329,6 +331,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a leap of time in a split, a new commit resolves as expired, or as another cluster's](an-id-from-a-side-that-has-leapt.md) | none | wrong answer | fixed |
 | [An id is born in the cluster's future, and cannot be used or resolved](an-id-is-born-in-the-future.md) | none | wrong answer | fixed |
 | [An import changes the last digit of a long number](an-import-changes-the-last-digit-of-a-long-number.md) | none | wrong answer | fixed |
+| [An import doubled the backslashes of JSON that PostgreSQL's COPY wrote](an-import-doubles-the-backslashes-of-copied-json.md) | none | wrong answer | fixed |
 | [An import doubles the jobs of a queue](an-import-doubles-the-jobs-of-a-queue.md) | none | wrong answer | fixed |
 | [After an interrupted import, a queue hands out later jobs before earlier ones](an-import-fills-a-queue-out-of-order.md) | none | wrong answer | fixed |
 | [An import that was killed just after its shares had opened revives one that was archived](an-import-killed-after-its-shares-opened-revives-an-archived-share.md) | none | wrong answer | fixed |
@@ -367,7 +370,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [The pages of an HTTP listing show a container twice](http-pages-show-a-container-twice.md) | a tester | wrong answer | fixed |
-| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | open |
+| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | fixed |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
@@ -378,6 +381,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Other groups serve on after a rollback has been noticed](other-groups-serve-on-after-a-rollback.md) | K9 | wrong answer | fixed |
 | [Pending writes are taken back though they commit, so typed text is garbled](pending-writes-vanish-though-they-commit.md) | 51 | wrong answer | fixed |
 | [A Python connection slips into a restored cluster, and its view goes backwards](python-goes-backwards-into-a-restored-cluster.md) | issue 77 | wrong answer | fixed |
+| [Python slips into another cluster if its own was not named](python-slips-into-a-cluster-that-was-not-named.md) | none | wrong answer | fixed |
 | [Python says "nothing was written" of a commit that was made, if a proxy sends its error page](python-takes-a-proxys-error-page-for-a-refusal.md) | issue 77 | wrong answer | fixed |
 | [Python's `poll` is not a checked read](pythons-poll-is-not-a-checked-read.md) | issue 77 | wrong answer | fixed |
 | [Python's snapshots show a part of an import](pythons-snapshot-shows-a-part-of-an-import.md) | issue 77 | wrong answer | fixed |
@@ -394,7 +398,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [The example pages mix up the outcomes of their calls](the-example-pages-mix-up-outcomes.md) | a tester | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
-| [The PostgreSQL mirror begins an empty database amid the feed](the-mirror-begins-an-empty-database-amid-the-feed.md) | issue 78 | wrong answer | open |
+| [The PostgreSQL mirror begins an empty database amid the feed](the-mirror-begins-an-empty-database-amid-the-feed.md) | issue 78 | wrong answer | fixed |
 | [The PostgreSQL mirror ignores a deleted yard](the-mirror-keeps-the-containers-of-a-deleted-yard.md) | none | wrong answer | fixed |
 | [The PostgreSQL mirror keeps a deleted yard's container that had left its slot and come back](the-mirror-misses-a-container-that-came-back.md) | none | wrong answer | fixed |
 | [After a restore, an earlier moment is shown as empty](the-past-before-a-restore-is-made-up.md) | none | wrong answer | fixed |
@@ -405,6 +409,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Cluster time stands still while a side is down](time-stands-still-while-a-side-is-down.md) | none | wrong answer | fixed |
 | [Two programs filled an empty map with different types of key](two-programs-give-a-map-two-types-of-key.md) | K5 | wrong answer | fixed |
 | [Two tables give one field of a map two types](two-tables-give-one-field-two-types.md) | none | wrong answer | fixed |
+| [TypeScript adds to a decimal in binary](typescript-adds-to-a-decimal-in-binary.md) | none | wrong answer | fixed |
 | [TypeScript's guards and indexes miss an added field at its default](typescript-misses-an-added-field-at-its-default.md) | none | wrong answer | fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
@@ -428,10 +433,11 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [During an upgrade, a revocation by email address exits with 0 while the user still commits](a-revocation-by-email-succeeds-while-old-gateways-serve-on.md) | issue 78 | security | fixed |
 | [With full disks, `revoke` says that the gateways will record it, and a restart loses it](a-revocation-on-full-disks-is-said-to-hold-and-is-lost.md) | none | security | fixed |
 | [The history shows a share's readers a deleted share of that name](a-shares-readers-see-an-earlier-share-of-its-name.md) | a review of the documents' caveats | security | fixed |
-| [A token that may write the 256 oldest shares can fill the cluster](a-token-for-the-oldest-shares-fills-the-cluster.md) | none | security | open |
+| [A token for several shares could fill the cluster](a-token-for-many-shares-fills-the-cluster.md) | none | security | fixed |
+| [A token that may write the 256 oldest shares can fill the cluster](a-token-for-the-oldest-shares-fills-the-cluster.md) | none | security | fixed |
 | [A client without TLS sends its token in the clear](a-token-is-sent-in-the-clear.md) | X20 | security | fixed |
 | [A reader's turn that waits in its own share keeps the writers of another out](a-waiting-reader-keeps-writers-out.md) | none | security | fixed |
-| [A withdrawn signing key counts again at a gateway that was down](a-withdrawn-key-counts-at-a-gateway-that-was-down.md) | issue 78 | security | open |
+| [A withdrawn signing key counts again at a gateway that was down](a-withdrawn-key-counts-at-a-gateway-that-was-down.md) | issue 78 | security | fixed |
 | [If the source of keys fails, a withdrawn key works for a day or more](a-withdrawn-key-works-for-a-day.md) | issue 61 | security | fixed |
 | [By default, a writer of one share could fill the heaps](a-writer-of-one-share-can-fill-the-cluster.md) | none | security | fixed |
 | [An empty first packet lets a stranger end a server, or lock everybody out](an-empty-first-packet-passes-for-a-hello.md) | X1 X3 | security | fixed |
@@ -546,6 +552,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
+| [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | open |
 | [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
 | [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
@@ -632,7 +639,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A process's calls on a hot share got its ordinary calls refused](a-hot-share-holds-up-ordinary-calls.md) | none | broken promise | fixed |
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
-| [A lapse leaves an import's changes to shares in use without its new shares](a-lapse-leaves-an-imports-changes-without-its-new-shares.md) | none | broken promise | open |
+| [A lapse leaves an import's changes to shares in use without its new shares](a-lapse-leaves-an-imports-changes-without-its-new-shares.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [An overloaded Java process ran every body, filled its heap and collapsed](a-late-loop-is-flooded-with-runs.md) | none | broken promise | fixed |
 | [A token that is renewed eight seconds late ends a Python connection for good](a-late-token-ends-pythons-connection-for-good.md) | issue 77 | broken promise | fixed |
@@ -767,7 +774,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow spell that was long over turned a conflict into an overload](an-old-slow-spell-hides-a-conflict.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
-| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | open |
+| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | fixed |
 | [Calls that ran out of time on an overloaded entry were aborted as conflicts](an-overloaded-entry-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
 | [An undeployed web application stayed in memory](an-undeployed-application-stays-in-memory.md) | a rerun of earlier cases | broken promise | fixed |
 | [An unknown call blocks its entry while another group is lost](an-unknown-call-blocks-its-entry-while-another-group-is-lost.md) | a tester | broken promise | open |
@@ -776,7 +783,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An update stored an added field at its default](an-update-stores-an-added-field-at-its-default.md) | none | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
 | [An update whose fetch is held up is refused](an-update-whose-fetch-is-held-up-is-refused.md) | a tester | broken promise | open |
-| [An upgrade can fill a cluster that has very many tiny shares](an-upgrade-fills-a-cluster-of-tiny-shares.md) | none | broken promise | open |
+| [An upgrade can fill a cluster that has very many tiny shares](an-upgrade-fills-a-cluster-of-tiny-shares.md) | none | broken promise | fixed |
 | [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
@@ -833,6 +840,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Overloaded stores leave outcomes unknown](overloaded-stores-leave-outcomes-unknown.md) | K12 | broken promise | fixed |
 | [Planned changes fail transactions on busy cores](planned-changes-on-busy-cores.md) | K36 | broken promise | fixed |
 | [Python called a known commit unknown, and dropped its result](python-calls-a-known-commit-unknown.md) | none | broken promise | fixed |
+| [Python cannot list a map whose tuples have two forms](python-cannot-list-tuples-of-two-forms.md) | none | broken promise | fixed |
 | [Python 3.13 refuses the authority that the manual makes](python-refuses-the-documented-authority.md) | issue 61 | broken promise | fixed |
 | [Python stays with a frozen gateway](python-stays-with-a-frozen-gateway.md) | none | broken promise | fixed |
 | [A Python commit whose upload takes more than 13 s never gets through](pythons-large-commit-never-crosses-a-slow-link.md) | issue 77 | broken promise | fixed |
