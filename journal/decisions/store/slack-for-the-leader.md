@@ -1,6 +1,6 @@
 # Slack for the leader's thread
 
-**Status: current.** It builds on [one-log-deciding](one-log-deciding.md) and [a-busy-leaders-loop](a-busy-leaders-loop.md).
+**Status: current.** It builds on [one-log-deciding](one-log-deciding.md) and [a-busy-leaders-loop](a-busy-leaders-loop.md), and [what-a-store-waits-for](what-a-store-waits-for.md) goes on from it.
 
 ## The problem
 
