@@ -125,6 +125,37 @@ class FramesTest {
         assertThat(floodedBeatMillisOf(watcher)).isEqualTo(20);
     }
 
+    @Test
+    void aCrowdedLaneThatKeepsBeingStoppedSendsFewerFramesUntilThatEnds() {
+        ScriptedProcess watcher = crowdOf(150).get(0);
+        stutter(2_000);
+        watcher.take(FrameEnd.class);
+        stutter(1_200);
+        assertThat(watcher.take(FrameEnd.class)).hasSizeBetween(19, 21);
+
+        flood(1_000);
+        assertThat(floodedBeatMillisOf(watcher)).isCloseTo(36, within(1));
+    }
+
+    @Test
+    void onePauseOfACrowdedLaneStretchesNoBeat() {
+        ScriptedProcess watcher = crowdOf(150).get(0);
+        scene.lane.hold();
+        flood(300);
+        scene.lane.release();
+
+        assertThat(floodedBeatMillisOf(watcher)).isCloseTo(36, within(1));
+    }
+
+    private void stutter(int millis) {
+        for (int passed = 0; passed < millis; passed += 20) {
+            scene.lane.hold();
+            flood(19);
+            scene.lane.release();
+            flood(1);
+        }
+    }
+
     private int floodedBeatMillisOf(ScriptedProcess watcher) {
         flood(100);
         watcher.take(FrameEnd.class);
