@@ -1,0 +1,9 @@
+# The port on 43 machines
+
+A *visit* is one set of rented machines, whose hosts differ from the last set's. Each has 3 stores of 6 cores, 20 gateways of 3 and 20 drivers of 4, and runs `peak` with TLS and default settings. [The visits of 0.6.0](../0.6.0/real-machines.md) came before.
+
+## The first visit
+
+### The question
+
+Both clients now keep queued entries off the shortcut. Does that end the storm at full size? And which packets, wake-ups and frames take the time of gateways and clients where a packet is dear? One machine holds only a quarter of the port, and its packets cost next to nothing.
