@@ -7,3 +7,9 @@ A *visit* is one set of rented machines, whose hosts differ from the last set's.
 ### The question
 
 Both clients now keep queued entries off the shortcut. Does that end the storm at full size? And which packets, wake-ups and frames take the time of gateways and clients where a packet is dear? One machine holds only a quarter of the port, and its packets cost next to nothing.
+
+## The second visit
+
+### The question
+
+The header fell behind while the leader was still idle. In which steps does a handoff spend its time, by stamps on all machines? And is the storm kept up by the leases of stalled holders, so that a flat, short lease ends it?
