@@ -13,3 +13,9 @@ Both clients now keep queued entries off the shortcut. Does that end the storm a
 ### The question
 
 The header fell behind while the leader was still idle. In which steps does a handoff spend its time, by stamps on all machines? And is the storm kept up by the leases of stalled holders, so that a flat, short lease ends it?
+
+## The third visit
+
+### The question
+
+The leader's machine spends more on its 27,000 packets a second than on deciding. What does a handoff gain if gateways send it fewer, if followers pass them on, if batches are further apart, or if the entries' turns keep off it? And what does a successor do in its first seconds?
