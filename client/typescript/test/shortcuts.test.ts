@@ -758,6 +758,22 @@ test('a quick call lets itself be raced twice on a hot key before it asks for mo
   expect(leasesMicros).toEqual([10_000, 10_000, 20_000, 40_000]);
 });
 
+test('in a queue it lets itself be raced sixteen times', async () => {
+  const { leader, rewriteSlot } = await hotYard();
+  await rewriteSlot();
+  await pass(30);
+
+  const leasesMicros: number[] = [];
+  while (leasesMicros.length < 18) {
+    const ask = leader.take('askTurn');
+    leasesMicros.push(ask.leaseMicros);
+    await leader.say(hint(), wire.granted(ask));
+    await leader.say(wire.lostOn(leader.take('submit'), YARD, putSlot('slot', '').key));
+  }
+
+  expect(leasesMicros).toEqual([...Array<number>(16).fill(10_000), 20_000, 40_000]);
+});
+
 test('a call that has had a second try lets itself be raced only once', async () => {
   const { hawser, gateway, leader, shares } = await hotYard();
   const slots = shares[0]!.map<string>('slots');

@@ -19,3 +19,9 @@ The header fell behind while the leader was still idle. In which steps does a ha
 ### The question
 
 The leader's machine spends more on its 27,000 packets a second than on deciding. What does a handoff gain if gateways send it fewer, if followers pass them on, if batches are further apart, or if the entries' turns keep off it? And what does a successor do in its first seconds?
+
+## The fourth visit
+
+### The question
+
+Clients and gateways now wake less often and send fewer packets, and a queued turn costs one attempt. What does that gain? And do several holders at once shorten the handoff on real hosts, as they do in the simulation?

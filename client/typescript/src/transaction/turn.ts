@@ -15,6 +15,10 @@ const MAX_SHORTCUT_BYTES = 64 << 10;
 const QUICK_LEASE_MS = 5 * TUNING.spareLeaseMs;
 /** For so many turns on a hot key, a quick call asks for no more than it needs at its best. A second try counts as one. */
 const HOPEFUL_TURNS = 2;
+/** In a queue, which could not afford a long turn for each stall, it does for so many, or for half of its time. */
+const HOPEFUL_TURNS_IN_QUEUE = 16;
+/** A call that has waited so long for turns is in a queue. */
+const QUEUE_MS = 3 * TUNING.spareLeaseMs;
 
 /** What a transaction that has lost asks the leaders for: which keys, and for how long. It asks by a shortcut where there is one. */
 export class Turn {
@@ -47,6 +51,9 @@ export class Turn {
   #hintCountAtAsking = 0;
   #hasTriedWithout = false;
   #ticksWaited = 0;
+  #askedAtMs = 0;
+  #waitedMs = 0;
+  #hopesUntilMs: number | undefined;
 
   constructor(
     private readonly calls: CallContext,
@@ -106,6 +113,9 @@ export class Turn {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
     this.wasEverGranted = true;
+    const nowMs = performance.now();
+    this.#waitedMs += nowMs - this.#askedAtMs;
+    if (this.#waitedMs >= QUEUE_MS) this.#hopesUntilMs ??= (nowMs + this.waitsUntilMs) / 2;
     this.rank = rank;
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
@@ -217,7 +227,8 @@ export class Turn {
     // Only a turn in one group gets the leader's slack, which saves it when all its rivals are slow too.
     const mayBeRaced = this.#claims.every(({ share }) => share === this.#hotKey?.share);
     const racesLost = this.#turnsUsed + (this.#hasTriedWithout ? 1 : 0);
-    if (mayBeRaced && racesLost < HOPEFUL_TURNS && atBestMs <= QUICK_LEASE_MS) return atBestMs;
+    const hopefulTurns = this.#askedAtMs < (this.#hopesUntilMs ?? 0) ? HOPEFUL_TURNS_IN_QUEUE : HOPEFUL_TURNS;
+    if (mayBeRaced && racesLost < hopefulTurns && atBestMs <= QUICK_LEASE_MS) return atBestMs;
     // The stall that has lost the turn may be in the measures too, and must not count twice.
     return Math.max(this.#bodyMs + this.#wayMs, 2 * Math.min(this.#usedLeaseMs, this.#limitMs));
   }
@@ -231,6 +242,7 @@ export class Turn {
   }
 
   #nextRequest(): { id: TransactionId; turn: number; leaseMicros: number; patienceMicros: number } {
+    this.#askedAtMs = performance.now();
     this.#askedLeaseMs = this.#leaseMs();
     const leaseMicros = Math.ceil(1000 * Math.min(this.#askedLeaseMs, FOR_EVER_MS));
     const patienceMs = Math.min(Math.max(0, this.waitsUntilMs - this.longMs - performance.now()), FOR_EVER_MS);

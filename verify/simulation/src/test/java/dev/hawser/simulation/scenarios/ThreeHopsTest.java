@@ -201,6 +201,30 @@ class ThreeHopsTest {
         assertThat(crowd.fewestCommits()).isGreaterThan(crowd.mostCommits() * 3 / 4);
     }
 
+    /** A third of the processes run only for a fifth of the time, and for a few milliseconds at once. */
+    @Test
+    void aQueueDoesNotWaitForHoldersThatAreMostlyStopped() {
+        begin(3, Versions.CLUSTER.newest(), false);
+        double calm = hopsPerHandoff();
+        var random = new Random(1);
+        crowd.all.subList(0, crowd.all.size() / 3).forEach(writer -> starve(writer, random));
+        story.passMillis(1_000);
+        crowd.resetScore();
+
+        story.passMillis(5_000);
+
+        assertThat(5_000 / HOP_MILLIS / crowd.commits()).isLessThan(1.6 * calm);
+        crowd.finish();
+        assertThat(crowd.fewestCommits()).isPositive();
+    }
+
+    private void starve(Writer writer, Random random) {
+        long pauseMicros = 1 + (long) (16_000 * random.nextExponential());
+        writer.client.process().pause(pauseMicros);
+        long runMicros = (long) (4_000 * random.nextExponential());
+        story.cluster.timeline().after(pauseMicros + runMicros, () -> starve(writer, random));
+    }
+
     private void stutter(Writer writer, Random random) {
         long pauseMicros = random.nextLong(5_000, 45_000);
         story.cluster.timeline().after((long) (100_000 * random.nextExponential()), () -> {

@@ -504,7 +504,8 @@ final class AttemptScheduler implements Bundles.Host {
                 voteRoutes.foresee(voted(id, vote));
             }
             boolean leavesNoMarks = vote instanceof Vote.Committed || vote instanceof Vote.No;
-            if (leavesNoMarks && turns.release(Objects.requireNonNull(admitted))) {
+            boolean endsRace = isHot && vote instanceof Vote.Committed && turns.onWon(attempt);
+            if ((leavesNoMarks && turns.release(Objects.requireNonNull(admitted))) || endsRace) {
                 recheckSoon.run();
             }
         }

@@ -20,6 +20,7 @@ final class Leases {
             new TreeSet<>(Comparator.<Ticket>comparingLong(ticket -> ticket.leaseEndsAtMicros)
                     .thenComparing(ticket -> ticket.seniority));
     private final Usual direct;
+    private final Usual byGateway;
     private final Usual others;
 
     /** How long turns of some kind have lately taken. */
@@ -57,6 +58,7 @@ final class Leases {
     /** Until a turn has ended, each gets the given time for its way. */
     Leases(long firstSlackMicros) {
         direct = new Usual(firstSlackMicros);
+        byGateway = new Usual(firstSlackMicros);
         others = new Usual(firstSlackMicros);
     }
 
@@ -84,8 +86,13 @@ final class Leases {
         }
     }
 
+    /** Ends a lease, and learns nothing from its length. */
+    void cancel(Ticket ticket) {
+        running.remove(ticket);
+    }
+
     private Usual usualFor(Ticket ticket) {
-        return ticket.kind == TurnKind.HOT_AND_DIRECT ? direct : others;
+        return ticket.kind == TurnKind.HOT_AND_DIRECT ? direct : ticket.kind == TurnKind.HOT ? byGateway : others;
     }
 
     /** Returns a time within which most turns have been used, or 0 if none has ended yet. */

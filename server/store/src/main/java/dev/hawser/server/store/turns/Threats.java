@@ -18,7 +18,7 @@ final class Threats {
     /** Returns the older turn that the attempt must give way to, or null. */
     @Nullable
     Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-        boolean isGranted = own != null && own.hasBeenGranted();
+        boolean isGranted = own != null && (own.hasBeenGranted() || own.isBeingRaced());
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id(), null);
         TurnClaims.Footprint footprint = queues.claims.footprintOf(attempt);
         SearchRations.Search search = searchFor(attempt);
@@ -53,6 +53,17 @@ final class Threats {
                 null,
                 searchFor(attempt));
         return holder == null ? null : Obstacle.lasting(Denial.Reason.BLOCKED, holder.share(), holder.key());
+    }
+
+    /** Returns a holder of a hot key that is sure to lose now that the attempt commits, or null. */
+    @Nullable
+    Ticket racerBeatenBy(Attempt attempt) {
+        TurnClaims.Rival beaten = queues.claims.nearest(
+                queues.claims.footprintOf(attempt),
+                Query.granted(Clash.WRITES_WHAT_IT_READS, ticket -> ticket.isInOneGroup() && Leases.isRaced(ticket)),
+                null,
+                searchFor(attempt));
+        return beaten == null ? null : beaten.ticket();
     }
 
     /** Turns are only advice, so an attempt that would take too long to compare with them is taken to spoil none. */

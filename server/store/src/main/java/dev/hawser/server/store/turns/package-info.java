@@ -21,7 +21,8 @@
  *       a turn in one group, and the gateway that of a turn in several. A transaction that says that it is long takes
  *       its turn before its body first runs, and has a higher limit. One that overruns the limit and loses is refused.
  *       A late holder of a hot key is raced by the next ({@code Leases}, journal/decisions/store/late-holders.md).
- *       There up to two turns of a quick call ask only for what it needs at its best (journal/decisions/client/hopeful-turns.md).
+ *       There two turns of a quick call, and in a queue sixteen, ask only for what it needs at its best
+ *       (journal/decisions/store/stalled-holders.md).
  *   <li><b>Share the time.</b> A turn is slow if it outlasted the whole lease of a waiting rival, had asked for over
  *       three times as much, and took over three times as long as the turns with short leases have lately done. Its
  *       keys then rest from slow turns for twice as long as it took. Slow requests leave the queue meanwhile, hold

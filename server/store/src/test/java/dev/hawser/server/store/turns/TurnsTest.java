@@ -489,6 +489,29 @@ class TurnsTest {
         assertThat(granted).containsExactly(slow.id());
     }
 
+    @Test
+    void aLateHolderThatWinsEndsItsRivalsTurnWhoseAttemptStaysOutOfTheLog() {
+        kind = TurnKind.HOT_AND_DIRECT;
+        useTurns(30, Micros.ofMillis(2));
+        Attempt late = increment();
+        Attempt rival = increment();
+        Attempt third = increment();
+        queue(late, Scope.ONE_GROUP, AskTurn.SPARE_LEASE_MICROS, Long.MAX_VALUE);
+        queue(rival);
+        queue(third);
+        passTime(Micros.ofMillis(4));
+        assertThat(granted).containsExactly(late.id(), rival.id());
+
+        turns.spend(late.id(), 1);
+        unappliedWrite = rival.snapshot() + 1;
+        mayGrantAhead = true;
+        turns.onWon(late);
+        turns.grantReady();
+
+        assertThat(granted).endsWith(third.id());
+        assertThat(turns.holdOff(rival, false)).isNotNull();
+    }
+
     /** Has holders come one after the other, each of which is back after so long. */
     private void useTurns(int count, long micros) {
         for (int turn = 0; turn < count; turn++) {
