@@ -97,7 +97,9 @@ export class Lines {
 
   #retryAfterMsIfRefused(share: number, line: Line<unknown>, member: Member, call: Waiting): number | undefined {
     if (this.#isBacklog(share, member, performance.now())) return TUNING.slowQueueMs;
-    return (line.forecast ??= new WaitForecast()).retryAfterMsIfRefused(call);
+    return (line.forecast ??= new WaitForecast(line === this.#awaitingTurns.get(share) ? 0 : 1)).retryAfterMsIfRefused(
+      call,
+    );
   }
 
   /** The call that has awaited a turn in the share for longest is never backlog. It shows how slow the leader's queues are. */

@@ -143,7 +143,7 @@ export class OrderWaits {
   /** Returns after how long to try again, if the line in which it waits refuses the call. */
   retryAfterMsIfRefused({ place }: Member, call: Waiting): number | undefined {
     const blocker = place.marks.isBlind ? undefined : this.#order.blockerOf(place);
-    return blocker && entryOf(this.#forecasts, blocker.name, () => new WaitForecast()).retryAfterMsIfRefused(call);
+    return blocker && entryOf(this.#forecasts, blocker.name, () => new WaitForecast(1)).retryAfterMsIfRefused(call);
   }
 
   /** Returns the share of that line. */

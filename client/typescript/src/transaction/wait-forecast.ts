@@ -40,6 +40,9 @@ export class WaitForecast {
   /** How many calls the latest sweep has kept so far. */
   #kept = 0;
 
+  /** A line behind the holder of a key has one. That keeps the process's place, so a cut may leave nobody else. */
+  constructor(private readonly holders = 0) {}
+
   /** For how long the queue has not been empty. */
   get stoodMs(): number {
     return performance.now() - this.#standsSinceMs;
@@ -88,7 +91,9 @@ export class WaitForecast {
     }
     // A line on a quiet key is new, and has had no time to show that it moves.
     const isTooLong =
-      isCut && performance.now() - this.#startMs > TUNING.queueingMs && this.#rate.msToServe(this.#kept) > PERIOD_MS;
+      isCut &&
+      performance.now() - this.#startMs > TUNING.queueingMs &&
+      this.#rate.msToServe(this.#kept + this.holders) > PERIOD_MS;
     if (isTooLong || this.refuses(this.#kept, deadlineMs, leftMs)) return this.retryAfterMs(this.#kept);
     this.#kept++;
     return undefined;

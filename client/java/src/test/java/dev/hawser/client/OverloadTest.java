@@ -78,6 +78,24 @@ class OverloadTest extends ClientStory {
     }
 
     @Test
+    void aCutWhoseCallersAreSlowToHearOfItDoesNotPutOffTheNext() {
+        Deque<Runnable> tasks = new ArrayDeque<>();
+        executor = tasks::add;
+        Runnable overload = () -> {
+            start(40);
+            while (!tasks.isEmpty()) {
+                tasks.remove().run();
+            }
+        };
+        run(5, overload);
+
+        run(10, () -> {
+            overload.run();
+            assertThat(inProgress()).isLessThan(4_000);
+        });
+    }
+
+    @Test
     void aProcessThatIsHeldBackRefusesTheCallsThatASlowGatewayCouldNotAnswerInTime() {
         run(1, () -> start(1));
         distanceMillis = 2_200;

@@ -227,8 +227,11 @@ final class Lines {
             } else if (isBacklog(line.share, nowMicros)) {
                 return tuning.slowQueueMicros();
             }
-            line.forecast =
-                    line.forecast == null ? new WaitForecast(tuning.slowSpellMicros(), nowMicros) : line.forecast;
+            if (line.forecast == null) {
+                line.forecast = turnShare == null && awaitedShare == null
+                        ? WaitForecast.behindAHolder(tuning.slowSpellMicros(), nowMicros)
+                        : new WaitForecast(tuning.slowSpellMicros(), nowMicros);
+            }
             return admission.retryAfterMicrosIfRefusedBy(line.forecast, line.share.name(), call.pass, nowMicros);
         }
 

@@ -265,7 +265,7 @@ final class OrderWaits {
                 return 0;
             }
             WaitForecast forecast = sequence.forecasts.computeIfAbsent(
-                    name, unused -> new WaitForecast(tuning.slowSpellMicros(), nowMicros));
+                    name, unused -> WaitForecast.behindAHolder(tuning.slowSpellMicros(), nowMicros));
             return admission.retryAfterMicrosIfRefusedBy(forecast, name.share(), pass, nowMicros);
         }
 

@@ -19,6 +19,10 @@ public final class WaitForecast {
     private final long slowSpellMicros;
     private final RecentRate rate;
     private final long startMicros;
+
+    /** How many are ahead of the first call that waits. */
+    private int holders;
+
     private long standsSinceMicros;
     private long sweptAtMicros = Long.MIN_VALUE;
 
@@ -37,6 +41,13 @@ public final class WaitForecast {
         rate = new RecentRate(2 * slowSpellMicros, nowMicros);
         startMicros = nowMicros;
         standsSinceMicros = nowMicros;
+    }
+
+    /** Starts on a line behind the holder of a key. That keeps the process's place, so a cut may leave nobody else. */
+    public static WaitForecast behindAHolder(long slowSpellMicros, long nowMicros) {
+        var line = new WaitForecast(slowSpellMicros, nowMicros);
+        line.holders = 1;
+        return line;
     }
 
     public long ageMicros(long nowMicros) {
@@ -93,7 +104,7 @@ public final class WaitForecast {
             kept = 0;
             rate.advance(nowMicros);
         }
-        if (isCut && rate.microsToServe(kept) > Growth.keptMicros(slowSpellMicros)) {
+        if (isCut && rate.microsToServe(kept + holders) > Growth.keptMicros(slowSpellMicros)) {
             return retryAfterMicros(kept);
         }
         boolean isRateKnown = stoodMicros(nowMicros) > allowedMicros;
