@@ -149,7 +149,7 @@ public final class Growth {
         int half = span / 2;
         int end = span / 5;
         if (periods < span
-                || 2 * span * grew(span, span - 1) < grew(span, 0)
+                || 2L * span * grew(span, span - 1) < grew(span, 0)
                 || !isBeyondChance(span, 0, 4)
                 || !isBeyondChance(span, span - end, deviations)
                 || !isBeyondChance(end, 0, deviations)
@@ -189,11 +189,11 @@ public final class Growth {
         long grew = grew(from, to);
         // Keys that are served in step leave gaps, in which any queue grows.
         long served = Math.max(served(from, to), served(SURGE_PERIODS, 0) * (from - to) / SURGE_PERIODS);
-        return grew > 0 && grew * grew > deviations * deviations * (grew + 2 * served);
+        return grew > 0 && grew * grew > (long) deviations * deviations * (grew + 2 * served);
     }
 
     private long grew(int from, int to) {
-        return lengths[to] - lengths[from];
+        return (long) lengths[to] - lengths[from];
     }
 
     private long served(int from, int to) {
