@@ -32,7 +32,7 @@ public final class ServerJvmOptions {
     static List<String> of(List<String> given, String... arguments) {
         try {
             ConfigOptions options = CommandLine.populateCommand(new ConfigOptions(), arguments);
-            List<String> chosen = new ArrayList<>(JitOptions.FOR_SERVERS);
+            List<String> chosen = new ArrayList<>(JitOptions.SMALL_UNITS);
             chosen.addAll(
                     FixedHeap.options(Jdk.newest(), options.load().memory().mib(), given));
             return chosen;

@@ -116,7 +116,7 @@ public final class LocalCluster implements AutoCloseable {
                 memory.given()
                         ? FixedHeap.options(Jdk.newest(), memory.mib(), plan.jvmOptions)
                         : List.of("-Xmx" + heapMib() + "m"));
-        options.addAll(JitOptions.FOR_SERVERS);
+        options.addAll(JitOptions.SMALL_UNITS);
         options.add("-D" + ServerMain.WARM_UP_PROPERTY + "=" + plan.warmedUp);
         options.addAll(plan.jvmOptions);
         var server = new ServerProcess(folder, id, options, detached);
