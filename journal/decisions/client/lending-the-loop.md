@@ -1,6 +1,6 @@
 # An idle loop runs bodies and callbacks
 
-**Status: current.**
+**Status: current.** A loop that many connections share now also [naps](napping-loops.md), and reads four sockets in a pass.
 
 ## The problem
 

@@ -33,6 +33,6 @@ So it is no slower, and is up to speed sooner. We tried only this one set of val
 
 ## The choice
 
-Every server gets those options (`JitOptions`), and an operator's own come after them and win. Clients keep whatever their application chooses, so the benchmark's drivers do not get them.
+Every server gets those options (`JitOptions`), and an operator's own come after them and win. Clients keep whatever their application chooses. The guide recommends the same options, and [the benchmark's drivers have them](../client/a-starved-client.md).
 
 Not built: running real load in the [warm-up](returning-servers.md) until it is compiled, which would add many seconds to each start and still teach the compiler a toy's habits; and JDK 25's cache of profiles, which needs a training run for each release and JDK.

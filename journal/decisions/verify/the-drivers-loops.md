@@ -15,7 +15,7 @@ On 32 quiet cores, the visible p99 of `schedule` rose from 32–56 ms in 0.5.0 t
 | 0.5.0 | 185; 143 | **766; 1,036** |
 | 0.6.0 | 218; 186; 211 | 389; 317 |
 
-Every writer applies every commit, on its loop. With half the loops, the wait for a watcher grew from 6 ms to over 40 even in 0.5.0, so we infer that they are then full. **The drivers have a loop for each core again.** Figures of 0.6.0 that came from full loops are not to be compared with later ones.
+Every writer applies every commit, on its loop. With half the loops, the wait for a watcher grew from 6 ms to over 40 even in 0.5.0, so we infer that they are then full. **The drivers of closed loops have a loop for each core again.** Those of `peak` [do better with the library's default](../client/napping-loops.md). Figures of 0.6.0 that came from full loops are not to be compared with later ones.
 
 ## What is left
 
