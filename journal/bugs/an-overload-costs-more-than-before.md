@@ -21,6 +21,8 @@ A tester switched these in `peak --scale 0.1 --gateways 1 --fault overload`, on 
 | Queued entries keep off the shortcut, as they now do | 12.7 | 10.9 | 2,684 |
 | A call is refused while its process's oldest request for a turn in the share is a second old | 14.9 | 5.9 | 131 |
 
-**Fix.** The last of those also refuses bursts. Instead [a queue that keeps growing is cut](../decisions/client/cutting-a-growing-queue.md), in both clients.
+**Fix.** The last of those also refuses bursts. Instead [a queue that keeps growing is cut](../decisions/client/cutting-a-growing-queue.md), in both clients. Two runs then kept 94 and 97%, and were normal after 2.8 s. The header alone took 5 to 6 s.
+
+**Cost.** A raised load that lasts over 3 s is refused, though its calls might have met their deadlines.
 
 **Test.** [The tests that had been eased](../changed-tests/the-abort-storm.md#restored) pass as they were. `GrowthTest` draws stalls and bursts that must not be cut.

@@ -1,6 +1,6 @@
 # A queue refuses nothing until it would miss a deadline
 
-**Status: current.** It changes when [refusing-by-the-queue](refusing-by-the-queue.md) begins, and keeps the rest.
+**Status: partly replaced.** A queue that keeps growing [is now cut](cutting-a-growing-queue.md) long before that. It changes when [refusing-by-the-queue](refusing-by-the-queue.md) begins, and keeps the rest.
 
 ## The problem
 

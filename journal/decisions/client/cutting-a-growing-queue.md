@@ -38,6 +38,8 @@ A gateway cannot take back what it holds. It takes no more while its queue has g
 - **Callers that wait as they are told stayed refused.** They come back after half a second or more, so for that long they look just like an overload. No rule can tell them from one without holding more than 1.5 s of work. So the short leash lapses every 26 s, and a first cut must be earned anew. `OverloadTest.thoseThatWaitAsTheyAreTold…` has five such crowds.
 - **Chance cut small queues.** At first both halves of the span had to grow by two deviations. `GrowthTest` had a wrong cut within 130 seeds for each of four sizes, since 4 s of trouble reach into both halves of 6.5 s. Now both ends must grow, and the course goes by the calmer one.
 - **Seven keys that are served in step** leave gaps of most of a second, in which 20 callers that try again looked like growth. Chance is now judged by the service of the last 3 s, and the queue must be longer than before, and not just as long.
+- **A cut put off the next for three seconds.** The calls that it had ended counted as the queue's length until their callers had heard, so the queue was not at its longest again for that long. Only real processes showed it, as the tests' callers hear at once.
+- **The deadline's rule refused the header after a slow spell of 4 s,** in up to two seeds of twelve of `AbortStormTest`. A key's line forms in the spell, and so has never seen its usual rate. Until it has stood for a whole deadline, it is now taken to be able to go three times as fast. All twelve pass.
 
 These are 20,000 draws of a queue with random arrivals and service, which is noisier than a real one. Trouble is 1 to 4 s of no, a quarter or half of the service, at a load of 70 or 85%. A burst is four times the capacity for up to 2 s.
 
@@ -50,6 +52,24 @@ These are 20,000 draws of a queue with random arrivals and service, which is noi
 | 400 | 0; 0 | 3.1; 0.6 | 3.1; 1.0 |
 
 With one deviation at the ends, a queue of 20 was cut after 4.3 s, but wrongly 356 times.
+
+## Measured
+
+These are all the runs of `peak --scale 0.25 --gateways 3 --fault overload --duration 60s`, on 32 quiet cores. Other work on speed went in between the rows, and there was no time for the old rule beside them, so they do not show this change by itself.
+
+| | Capacity, a second | Offered | Commits, of the capacity | Normal after, s: all calls; entries; the header |
+|---|---|---|---|---|
+| 0.6.0, earlier | | | 58 to 78% | 12 to 14 |
+| Cuts | 63,200 | 120,700 | 91% | 4.8; 3.8; 6.8 |
+| The same, profiled, on a host that withheld some time | 60,600 | 121,100 | 84% | 5.8; 4.8; 6.8 |
+| **No cut is put off, and a slow key keeps only its holder** | 58,100 | 104,100 | **97%** | **2.8**; 3.8; 5.8 |
+| The same | 67,000 | 116,600 | **94%** | **2.8**; 2.8; 4.8 |
+
+In the last two the overload itself raised the capacity, so the offer was only 1.8 and 1.7 times that.
+
+**The header is still late.** Each of its 400 processes keeps its oldest request for a turn, so that no writer starves. While the machine is full, the header gets 20 to 80 commits a second, and it works that queue off only once the other calls have drained. **The hot share is kept short, but not quick:** an edit's turn took 0.9 s on average and 6 s at p99, and the entries made 1,000 to 3,400 commits a second, as their holders took 34 ms. The drivers' collector took 3 cores in the overload, and 0.3 after it.
+
+On four cores of a busy machine, at `--scale 0.02`, the old rule kept 72% and was normal after 6.8 s. Four runs with cuts kept 32 to 87%, and were normal after 1.7 to 6.8 s. In the worst, the services' bodies waited seconds for the threads that they shared with the consoles. We did not trace that.
 
 ## What it costs
 

@@ -3,6 +3,7 @@ import { FOR_WAITING, PERIOD_MS } from './growth.js';
 import { RecentRate } from './recent-rate.js';
 
 const ALWAYS_KEPT = 4;
+const SPEED_UP_OF_A_YOUNG_LINE = 3;
 const LEAST_RETRY_MS = 500;
 
 /** What a sweep tells a queue of one of its calls. */
@@ -70,10 +71,12 @@ export class WaitForecast {
     if (ahead < ALWAYS_KEPT || this.stoodMs <= FOR_WAITING * deadlineMs) return false;
     // A few calls may by chance be served much sooner than the rate says, unless that has been measured for a whole deadline.
     const byChance = this.stoodMs > deadlineMs ? 0 : Math.floor(2 * Math.sqrt(ahead));
+    // A key's line may also have formed in a slow spell, and never have seen its usual rate.
+    const speedUp = this.stoodMs > deadlineMs || this.holders === 0 ? 1 : SPEED_UP_OF_A_YOUNG_LINE;
     const refuses =
       deadlineMs <= this.#overloadedUpToMs
         ? this.#rate.msToServe(ahead) > FOR_WAITING * leftMs
-        : this.#rate.msToServe(ahead - byChance) > leftMs;
+        : this.#rate.msToServe(ahead - byChance) > speedUp * leftMs;
     // Hasty calls prolong no overload for patient ones.
     if (refuses && deadlineMs >= this.#overloadedUpToMs / 2) {
       this.#overloadedUpToMs = Math.max(this.#overloadedUpToMs, deadlineMs);

@@ -14,6 +14,7 @@ package dev.hawser.kernel.runtime;
  */
 public final class WaitForecast {
     private static final int ALWAYS_KEPT = 4;
+    private static final int SPEED_UP_OF_A_YOUNG_LINE = 3;
     private static final long LEAST_RETRY_MICROS = Micros.ofMillis(500);
 
     private final long slowSpellMicros;
@@ -123,10 +124,14 @@ public final class WaitForecast {
         return Math.max(LEAST_RETRY_MICROS, Math.min(rate.microsToServe(ahead / 3), slowSpellMicros));
     }
 
-    /** A few calls may by chance be served much sooner than the rate says, unless that has been measured for a whole deadline. */
+    /**
+     * A few calls may by chance be served much sooner than the rate says, unless that has been measured for a whole deadline. A key's line may
+     * also have formed in a slow spell, and never have seen its usual rate.
+     */
     private long leastWaitMicros(int ahead, boolean isRateKnown) {
         int byChance = isRateKnown ? 0 : (int) (2 * Math.sqrt(ahead));
-        return ahead < ALWAYS_KEPT ? 0 : rate.microsToServe(ahead - byChance);
+        int speedUp = isRateKnown || holders == 0 ? 1 : SPEED_UP_OF_A_YOUNG_LINE;
+        return ahead < ALWAYS_KEPT ? 0 : rate.microsToServe(ahead - byChance) / speedUp;
     }
 
     private long neededMicros(int ahead) {

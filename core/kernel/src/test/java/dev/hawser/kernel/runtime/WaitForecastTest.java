@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class WaitForecastTest {
     private static final long DEADLINE_MICROS = Micros.ofSeconds(10);
 
-    private final WaitForecast line = new WaitForecast(Micros.ofMillis(6_500), 0);
+    private WaitForecast line = new WaitForecast(Micros.ofMillis(6_500), 0);
     private long nowMicros;
 
     @Test
@@ -20,6 +20,17 @@ class WaitForecastTest {
         assertThat(refusedOf(15)).isEqualTo(4);
     }
 
+    /** The key could serve three a second all along. */
+    @Test
+    void aKeysLineThatHasFormedInASlowSpellIsNotJudgedByThatAlone() {
+        line = WaitForecast.behindAHolder(Micros.ofMillis(6_500), 0);
+
+        serveOneASecond(8);
+
+        assertThat(refusedOf(30)).isZero();
+        assertThat(refusedOf(100)).isPositive();
+    }
+
     private void serveOneASecond(int seconds) {
         for (int second = 0; second < seconds; second++) {
             line.onServed();
@@ -29,6 +40,7 @@ class WaitForecastTest {
     }
 
     private long refusedOf(int calls) {
+        nowMicros++;
         return IntStream.range(0, calls)
                 .filter(call ->
                         line.retryAfterMicrosIfRefused(DEADLINE_MICROS, nowMicros + DEADLINE_MICROS, false, nowMicros)
