@@ -25,3 +25,9 @@ The leader's machine spends more on its 27,000 packets a second than on deciding
 ### The question
 
 Clients and gateways now wake less often and send fewer packets, and a queued turn costs one attempt. What does that gain? And do several holders at once shorten the handoff on real hosts, as they do in the simulation?
+
+## The fifth visit
+
+### The question
+
+The fourth visit's hosts were too bad to tell anything. What do long hope, three holders at once, a polling holder, raced entries and a shorter beat for the hot share each gain? And what do hand-overs and a frozen leader cost now?
