@@ -100,6 +100,16 @@ class FramesTest {
     }
 
     @Test
+    void aFewWatchersOfAHotKeyInACrowdWaitAtMostHalfAsLongAsWasSet() {
+        ScriptedProcess watcher = scene.process(yard, berth);
+        ScriptedProcess other = crowdOf(150).get(0);
+        scene.deliver(Mailbox.Kind.HUB, new ToHub.HotShares(List.of(berth.id())));
+
+        assertThat(floodedBeatMillisOf(watcher)).as("two slots of 4 ms").isCloseTo(8, within(1));
+        assertThat(floodedBeatMillisOf(other)).isCloseTo(36, within(1));
+    }
+
+    @Test
     void aQuietSharesWatcherKeepsTheFullBeatInAFloodedCrowd() {
         ScriptedProcess watcher = scene.process(berth);
         crowdOf(150);

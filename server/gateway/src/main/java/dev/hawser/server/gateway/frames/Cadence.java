@@ -32,6 +32,7 @@ final class Cadence {
     private long contendsUntilMicros = Long.MIN_VALUE;
     private long busyUntilMicros = Long.MIN_VALUE;
     private boolean hasHadChanges;
+    private boolean isFloodedAndHot;
     private int beatsWithChanges;
     private long gapMicros;
 
@@ -69,6 +70,11 @@ final class Cadence {
         return beatsWithChanges == FLOODED_FROM_BEATS;
     }
 
+    /** Tells whether it is flooded, and had a share with a hot key at its last beat. */
+    boolean isFloodedAndHot() {
+        return isFloodedAndHot;
+    }
+
     /** Returns the moment that is a beat after a frame which has been hurried since the last call, or else one long ago. */
     long takePutOff() {
         long micros = isLastFrameOffBeat ? lastFrameAtMicros + beatMicros(lastFrameAtMicros) : LONG_AGO_MICROS;
@@ -76,21 +82,24 @@ final class Cadence {
         return micros;
     }
 
-    /** Hears that a beat has run, with any frame that it has made, and returns the gap to the next. */
-    long onBeat(long dueMicros) {
+    /** Hears that a beat has run, with any frame that it has made. */
+    void onBeat(long dueMicros) {
         isLastFrameOffBeat = false;
         beatsWithChanges = hasHadChanges ? Math.min(beatsWithChanges + 1, FLOODED_FROM_BEATS) : 0;
         hasHadChanges = false;
-        return beatMicros(dueMicros);
+        isFloodedAndHot = isFlooded() && open.hasHotKeyAt(dueMicros);
     }
 
-    private long beatMicros(long nowMicros) {
-        if (!isFlooded() || nowMicros < contendsUntilMicros || !joins.isEmpty()) {
-            gapMicros = pacer.beatMicros();
-        } else if (open.hasHotKeyAt(nowMicros)) {
-            gapMicros = pacer.hotBeatMicros();
+    /** Returns the gap to the next beat. */
+    long beatMicros(long nowMicros) {
+        boolean isBusy = nowMicros < busyUntilMicros;
+        if (isFloodedAndHot) {
+            gapMicros = Math.max(pacer.hotBeatMicros(), isBusy ? pacer.beatMicros() : 0);
         } else {
-            gapMicros = nowMicros < busyUntilMicros ? pacer.longestBeatMicros() : pacer.floodedBeatMicros();
+            gapMicros = isBusy ? pacer.longestBeatMicros() : pacer.floodedBeatMicros();
+        }
+        if (!isFlooded() || nowMicros < contendsUntilMicros || !joins.isEmpty()) {
+            gapMicros = Math.min(gapMicros, pacer.beatMicros());
         }
         return gapMicros;
     }
