@@ -72,7 +72,7 @@ On 43 machines, these are single runs on different hosts, before and with all bu
 
 | Option | What happened |
 |---|---|
-| [Race the entries' holders](a-turn-that-has-waited/racing-entries.patch) by the median turn, with hopeful leases | With stalling hosts, 909 edits a second for 885, and a p99 of 186 ms for 195 on the healthy hosts. It took 17% more attempts |
+| [Race the entries' holders](a-turn-that-has-waited/racing-entries.patch) by the median turn, with hopeful leases | With stalling hosts, 909 edits a second for 885, and a p99 of 186 ms for 195 on the healthy hosts. It took 17% more attempts. Switched within a run on 43 machines, it raised an edit's p50 by 51 ± 18% |
 | [A turn whose notice is unanswered steps aside](a-turn-that-has-waited/stepping-aside.patch), and comes back at its rank without a run. The patch is of a draft | 162 handoffs a second for 171, as stalled turns gather at the front and each returns ahead of the one that is ready. If it steps aside only once its frame is due, 167, with 8% fewer attempts |
 | News from the first queue of four | While entries still had the shortcut, chance queues sent them to the gateways, and their p50 was 106 ms for 74 |
 | A waiting ticket holds no key that has no queue, in any share | A younger writer of the same entry could then pass it, which `NeighbouringTurnsTest` forbids |
@@ -81,6 +81,22 @@ On 43 machines, these are single runs on different hosts, before and with all bu
 **Wrong guesses.** We took the header's turns by a gateway for consoles that had just shifted their windows. [By the stamps](a-turn-that-has-waited/tries.txt) of one run, about 400 of 863 were each writer's first, about 400 were one overloaded driver's, and about 50 were left for shifts. So shortcuts are still replaced as before.
 
 We also expected a slow holder's cost to lie in its long leases. But with the leases as they are, a commit at the first to fourth try cost the key 12, 25, 38 and 49 ms. With a flat lease in some phases of another run it cost 11, 17, 27 and 46, and 92 from the fifth on. A slow process is dear to serve in any way.
+
+## The calm edit's tail
+
+With the storm gone, an edit's visible p99 on 43 machines was still 85 to 130 ms in calm seconds. The slowest make a try, a second try, a request and a turn, so we tried to take a step out. [carried-requests.patch](a-turn-that-has-waited/carried-requests.patch) has the switches. These are of the quarter berth with free work, two seeds each, until the edit is confirmed.
+
+| | p50; p99 in ms, with hops of up to 4 ms | With hops of 2.5 ms and stalling hosts | Requests a second, in the first |
+|---|---|---|---|
+| As it is | 36; 102, 107 | 22; 88, 95 | 134 |
+| The gateway asks for the turn when a second try loses | 36; 101, 107 | 22; 84, 96 | 135 |
+| No second try | | 31; 93, 96 | |
+| No second try, and the gateway asks when the first loses | 43; 97, 100 | 27; 90, 91 | 326 |
+| A third try | 35; 111, 112 | 22; 90, 97 | 61 |
+
+**None is kept.** We had expected a saved round trip to show in full. But the slowest edits are those that meet several others in one neighbourhood, whose commits are a window apart in any order. Only a shorter window shortens that tail. The prototype, which takes no turns, had a p99 of 96 ms on the same machines.
+
+In that run an edit's attempt took 17.2 ms from its gateway and back, of which the batch and the log were 9.4. The header's took 6.7, of which they were 4.7. So about 6 ms of each window pass between the gateway and the leader, where attempts are gathered and read without haste, and on the way back through a follower.
 
 ## What is left
 

@@ -512,6 +512,22 @@ class TurnsTest {
         assertThat(turns.holdOff(rival, false)).isNotNull();
     }
 
+    @Test
+    void aRacedHolderIsNotDeniedForARangeOrForAKeyThatOnlyItsTurnClaims() {
+        kind = TurnKind.HOT_AND_DIRECT;
+        useTurns(30, Micros.ofMillis(2));
+        Attempt late = group.attempt(new KeyRange(Key.of("y"), Key.of("z")), put(HOT));
+        var read = new Claim(late.parts().get(0).share(), HOT, Claim.Mode.READ);
+        List<Claim> claims =
+                Stream.concat(Stream.of(read), Claim.of(late).stream()).toList();
+        queue(late, Scope.ONE_GROUP, AskTurn.SPARE_LEASE_MICROS, Long.MAX_VALUE, claims);
+        passTime(Micros.ofMillis(4));
+
+        unappliedWrite = late.snapshot() + 1;
+
+        assertThat(turns.holdOff(late, false)).isNull();
+    }
+
     /** Has holders come one after the other, each of which is back after so long. */
     private void useTurns(int count, long micros) {
         for (int turn = 0; turn < count; turn++) {
