@@ -69,9 +69,11 @@ A loop that is over 60% busy has another thread write for it, on connections of 
 
 An attempt whose snapshot is older than the term makes the leader look for keys of another type in its collection. That read a range of the decided share, which forks the share, and the next write to each of its pages then copies that. A backlog does so to all shares at once. With 400 small shares, the look-ups took 3% of the successor's thread in its first 1.5 s, and the copies 6% of its objects' thread. The port's shares have five times the pages. The look-up now reads the applied share, since the term's own writes are noted anyway.
 
-## Hubs leave a returning leader alone
+## Hubs leave a frozen leader alone
 
-A leader that wakes from a freeze says at first that it is fit, and is called so again as soon as it is within 0.3 s of the log. Half of the hubs then turned to it, as they do not to a follower that has just failed them. They now prefer any follower that has been up for five seconds.
+A leader that freezes still counts as a fit follower when its successor is elected, as only two of its heartbeats have been missed. So half of the hubs asked it for their feed, and had their votes sent by way of it, until its trial had failed. That took 30 ms in the simulation. It takes twice the time of the successor's first answer, and so longer behind a backlog. Hubs now pass over a leader that has fallen silent.
+
+We found that only because a test of the next change passed without it. The failed trial had made hubs distrust that server for ten seconds, which happened to cover its return. A leader that wakes says at first that it is fit, so hubs now prefer any follower that has been up for five seconds.
 
 ## Losing a leader, for comparison
 

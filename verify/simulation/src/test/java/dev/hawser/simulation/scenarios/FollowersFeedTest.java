@@ -300,6 +300,19 @@ class FollowersFeedTest {
         assertThat(followerAnswersAHub()).isTrue();
     }
 
+    /** Its heartbeats have not been missed for long enough yet, and the views of its hubs would stand still until they had given it up. */
+    @Test
+    void noHubAsksALeaderThatHasJustFallenSilentToFeedItAsAFollower() {
+        crowd();
+        stopWriterOn(story.cluster.server(leader));
+        story.cluster.server(leader).process().pause(Micros.ofSeconds(4));
+        story.passMillis(1_500);
+
+        assertThat(of(ToGroup.FedBy.class).map(sending -> ((ToGroup.FedBy) sending.message()).source()))
+                .isNotEmpty()
+                .doesNotContain(leader);
+    }
+
     /** It says at first that it is fit, and only then finds out how far behind it is. */
     @Test
     void hubsTurnToALeaderThatHasBeenFrozenOnlyOnceItHasHadTimeToCatchUp() {
