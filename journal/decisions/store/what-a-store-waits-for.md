@@ -73,6 +73,8 @@ For changes 2 and 3, a real-time loop took the core of the leader's objects for 
 
 On a quiet machine, cc1c97aa4 made 100,685, 115,493 and 106,382 commits a second, and f3721ba84 116,771, 85,297 and 73,369. **The stores were not the cause.** The client's loop was saturated, at 0.89 to 0.93 cores for 0.82. [The order of writes](../client/order-of-writes.md) had grown from 10% of that loop to 25%, and with its marks in arrays it takes 18%.
 
+**About half of the loss is left.** In four more turns, cc1c97aa4 made 101,056, 122,549, 129,622 and 120,620, and 3a320e062 108,285, 121,792, 112,049 and 105,938. That is 9% less by the medians, and within the old build's range. The loop took 0.86 to 0.90 cores for 0.82. What the order still costs are waits for memory at five places, of 1 to 3% of the loop each.
+
 ## How it is checked
 
 `LaggingSharesTest` counts the bytes before the group's thread helps, and who adds up the shares. `ShareObjectsTest` compares the places with plain maps, looks a key up while the lock is held, and does so while another thread moves the neighbours. That last test still passes without the look at the counter, as the race that it guards against is very short. So that rests on its argument.
