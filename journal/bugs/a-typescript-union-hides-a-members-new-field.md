@@ -8,7 +8,7 @@ Reports: none. Harm: lost data. State: fixed.
 
 **Cause.** A union's shape listed the fields of all its members, so that field counted as known. HTTP's `knows`, which Python uses, was such a list too.
 
-**Fix.** Both now list the fields under each member's name, and the leader is given the tree of a sealed type, as by Java. A shape that lists them together still reads, appends and updates. It is refused where it replaces or removes a record, unless all its fields are scalars that every member has. Over HTTP, only the names under a record's own `$type` count, and the 400 prints them.
+**Fix.** Both now list the fields under each member's name, and the leader is given the tree of a sealed type, as by Java. A shape that lists them together still reads, appends, and [updates a member that it names](a-typescript-update-changes-a-union-member-that-it-does-not-know.md). It is [refused](a-flat-union-shape-with-any-still-drops-a-members-new-field.md) where it replaces or removes a record. Over HTTP, only the names under a record's own `$type` count, and the 400 prints them.
 
 **What else was weighed.** Refusing only a put that drops a field of the same member would have kept more old programs running. But a delete beside a rebuilt copy loses the field too, and the refusal would depend on the data, and so come in production.
 

@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** The client computes such an update itself, and did so with doubles.
 
-**Fix.** In an update that uses such a field, each operation is exact on the digits that its operands are printed with. Its result is the nearest double, so that the program can still read what it stores.
+**Fix.** Each operation for such a field is exact on the digits that its operands are printed with. The first fix stored the nearest double, which was [another bug](a-typescript-update-stores-a-rounded-decimal.md).
 
 **Cost.** Only those updates pay, which read their key already.
 

@@ -81,6 +81,24 @@ class ClientTest(unittest.TestCase):
         self.hawser.transact(lambda tx: jobs.put(tx, 1, lift))
         self.assertEqual(jobs.items(self.hawser.snapshot()), {0: {**lift, "minutes": 5}, 1: lift})
 
+    def test_an_update_changes_no_record_of_a_sealed_type_that_knows_lacks(self) -> None:
+        lift, repair = {"$type": "Lift", "crane": "QC1", "tries": 0}, {"$type": "Repair", "crane": 7, "tries": 0}
+        jobs = Map(self.yard, "slots", knows=[{"$type": [{"Lift": ["crane", "tries"]}]}])
+        self.each(2, lambda tx, i: jobs.put(tx, i, [lift, repair][i]))
+
+        def update(key: int, **parts: Any) -> None:
+            self.hawser.transact(lambda tx: jobs.update(tx, key, **parts))
+
+        changes: list[dict[str, Any]] = [{"set": {"crane": "QC2"}}, {"add": {"tries": 1}}]
+        for parts in changes:
+            update(0, **parts)
+            self.assertRaisesRegex(Refused, "Repair", update, 1, **parts)
+        update(1, only_if={"$type": "Repair"}, add={"tries": 5})
+
+        self.assertEqual(
+            jobs.items(self.hawser.snapshot()), {0: {**lift, "crane": "QC2", "tries": 1}, 1: {**repair, "tries": 5}}
+        )
+
     def test_mistakes(self) -> None:
         self.each(2, lambda tx, i: self.slots.put(tx, "AB"[i], {"kg": 1, "seal": "x"}))
         bodies: list[tuple[type[Exception], Callable[[Any], object]]] = [

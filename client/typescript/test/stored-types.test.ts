@@ -380,7 +380,9 @@ describe('with a shape', () => {
     const { local, any, stored } = storing({});
     const boxes = any.withShape({ id: 'number', counts: 'any' });
     type Job = { $type: 'Lift'; id: number; counts: Record<string, number> } | { $type: 'Pause'; id: number };
-    const jobs = local.share.queue<Job>('jobs').withShape({ $type: 'string', id: 'number', counts: 'any' });
+    const jobs = local.share
+      .queue<Job>('jobs')
+      .withShape({ $type: { Lift: { id: 'number', counts: 'any' }, Pause: { id: 'number' } } });
     local.run((tx) => jobs.append(tx, { $type: 'Lift', id: 1, counts: { a: 1, b: 2 } }));
 
     local.run((tx) => boxes.put(tx, 'a', { id: jobs.take(tx).id, counts: { a: 1 } }));

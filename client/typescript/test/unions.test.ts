@@ -135,6 +135,82 @@ describe('a union', () => {
     expect(jobs.values(hawser.snapshot())).toEqual([LIFT, { $type: 'Pause', minutes: 3 }]);
   });
 
+  // journal/bugs/a-typescript-update-changes-a-union-member-that-it-does-not-know.md
+  const ALIKE = { Lift: { crane: 'string', tries: 'integer' }, Pause: { crane: 'string', tries: 'integer' } } as const;
+  const UNNAMED = [{ set: { crane: 'QC2' } }, { add: { tries: 1 } }, { onlyIf: { tries: 0 }, add: { tries: 1 } }];
+
+  test.for(['open', 'remote'] as const)('has an update aborted on a member that it lacks: %s', async (how) => {
+    const [newer, older] = [await cluster.connect(), await cluster.connect()];
+    const name = `unions/lacked/${how}`;
+    const all = (await newer.create(name)).map('jobs').withShape('any');
+    const jobs = (how === 'open' ? await older.open(name) : await older.remote(name))
+      .map('jobs')
+      .withShape({ $type: ALIKE });
+    const known = ['Lift', 'Pause'].map(($type) => ({ $type, crane: 'QC1', tries: 0 }));
+    const lacked = [{ $type: 'Repair', crane: 7 }, { $type: 'Survey' }, { $type: 'Stow', crane: 'QC1', tries: 0 }];
+    for (const before of [...known, ...lacked]) {
+      for (const [update, readsFirst] of UNNAMED.flatMap((one) =>
+        [false, true].map((reads) => [one, reads] as const),
+      )) {
+        await newer.transact((tx) => all.overwrite(tx, 'a', before));
+
+        const { status } = await older.tryTransact((tx) => {
+          if (readsFirst) jobs.has(tx, 'a');
+          jobs.update(tx, 'a', update);
+        });
+
+        expect([status, await newer.transact((tx) => all.get(tx, 'a'))]).toEqual(
+          lacked.includes(before) ? ['aborted', before] : ['committed', { ...before, ...(update.set ?? { tries: 1 }) }],
+        );
+      }
+    }
+  });
+
+  test.for(UNNAMED)(
+    'and on one that has come since the snapshot, but stays blind to other changes: %j',
+    async (update) => {
+      const before = { $type: 'Pause', crane: 'QC1', tries: 0 };
+      const outcomeBeside = async (newer: object) => {
+        let runs = 0;
+        const { stored } = await race(`unions/raced/${unions++}`, before, newer, (tx, boxes) => {
+          runs++;
+          boxes.withShape({ $type: ALIKE }).update(tx, 'a', update);
+        });
+        return [stored, runs];
+      };
+      const [stow, lift, moved] = [{ $type: 'Stow' }, { $type: 'Lift' }, { crane: 'QC9' }].map((part) => ({
+        ...before,
+        ...part,
+      }));
+      const change = update.set ?? { tries: 1 };
+
+      expect(await outcomeBeside(stow!)).toEqual([stow, 1]);
+      expect(await outcomeBeside(lift!)).toEqual([{ ...lift, ...change }, 2]);
+      expect(await outcomeBeside(moved!)).toEqual([{ ...moved, ...change }, 1]);
+    },
+  );
+
+  test("whose shape lists all members' fields together is updated only in a member that the guard names", () => {
+    const { local, boxes, stored } = storing({ a: { $type: 'Repair', crane: 7 } });
+    const jobs = boxes.withShape({ $type: 'string', crane: 'string', tries: 'integer' });
+
+    for (const update of UNNAMED)
+      expect(() => local.run((tx) => jobs.update(tx, 'a', update))).toThrow("onlyIf: { $type: 'Lift' }");
+
+    expect(stored().a).toEqual({ $type: 'Repair', crane: 7 });
+  });
+
+  // journal/bugs/a-flat-union-shape-with-any-still-drops-a-members-new-field.md
+  test.for(['any', 'string', 'string?'] as const)('or with a field of the shape %s, removes no record', (why) => {
+    const before = { ...LIFT, why: 'wind' };
+    const { local, boxes, stored } = storing({ a: before });
+    const jobs = boxes.withShape({ $type: 'string', crane: 'string', why } as AnyShape);
+
+    expect(() => local.run((tx) => jobs.put(tx, 'a', LIFT))).toThrow('list the fields of each');
+    expect(() => local.run((tx) => jobs.delete(tx, 'a'))).toThrow('list the fields of each');
+    expect(stored().a).toEqual(before);
+  });
+
   test.for([
     ['top', (part: unknown) => part],
     ['nested', (part: unknown) => ({ jobs: [part] })],
@@ -165,7 +241,7 @@ describe('a union', () => {
     const [jobs, orders] = [boxes.withShape(together), boxes.withShape({ id: 'number', job: together })];
 
     local.run((tx) => local.share.queue('jobs').withShape(together).append(tx, jobs.require(tx, 'a')));
-    local.run((tx) => jobs.update(tx, 'a', { set: { crane: 'QC2' } }));
+    local.run((tx) => jobs.update(tx, 'a', { onlyIf: { $type: 'Lift' }, set: { crane: 'QC2' } }));
     local.run((tx) => orders.update(tx, 'b', { set: { id: 2 } }));
 
     expect(() => local.run((tx) => jobs.delete(tx, 'a'))).toThrow('list the fields of each');

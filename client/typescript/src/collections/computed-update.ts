@@ -41,7 +41,7 @@ export class ComputedUpdate {
   write(onlyIf: object, ordinal: number): void {
     const { writer, key } = this;
     if (!this.#suitsLeader()) writer.dependOn(key);
-    if (Object.keys(onlyIf).length > 0) guardUpdate(writer, key, onlyIf, this.layout);
+    if (Object.keys(onlyIf).length > 0 || this.layout?.members) guardUpdate(writer, key, onlyIf, this.layout);
     if (writer.hasRead(key)) return this.#computeHere(ordinal);
     if (writer.writesTo(key).length === 0) {
       const equals = writer.conditions.get(key) ?? (() => true);
@@ -76,7 +76,7 @@ export class ComputedUpdate {
   #run(object: Uint8Array | undefined, layout?: Layout): ReturnType<Program['run']> {
     const stored = readFields(object);
     if (!object || (stored.size === 1 && stored.has(PLAIN_FIELD))) return undefined;
-    const inDecimal = layout !== undefined && this.#widenedIn(object).length > 0;
+    const decimals = layout ? this.#widenedIn(object) : [];
     return this.program.run((name): Quantity | null => {
       const value = stored.get(name);
       if (!value || value[0] === Tag.null) {
@@ -86,7 +86,7 @@ export class ComputedUpdate {
       }
       const read = decodeValue(value, layoutOfField(layout, name), name);
       return Object.is(read, -0) ? -0 : toQuantity(read);
-    }, inDecimal);
+    }, decimals);
   }
 
   #atLeader(object: Uint8Array | undefined): Uint8Array | 'falseGuard' | 'error' {

@@ -1,6 +1,6 @@
 import { narrowed } from '../kernel/writer.js';
 import { formatDecimal, parseDecimal } from '../values/decimal-text.js';
-import { decimalOf } from '../values/numbers.js';
+import { compareNumbers, decimalOf } from '../values/numbers.js';
 import { Decimal, Duration, Instant, INSTANT_SECONDS, revived } from '../values/types.js';
 import { isA } from '../values/values.js';
 import type { Operator, Relation } from './expression.js';
@@ -91,7 +91,7 @@ const alike = (a: Quantity, b: Quantity) => [widened(a, kindOf(b)), widened(b, k
 const unitsAt = (scale: number, value: Exact) => value.units * 10n ** BigInt(scale - value.scale);
 const show = (value: Quantity | null) => String(value === null ? null : fromQuantity(value));
 
-/** In decimal, doubles count as the digits that they are printed with, and the result is the double nearest to the exact one. */
+/** In decimal, doubles count as the digits that they are printed with, and the result must be printed with its exact digits too. */
 export function apply(
   operator: Operator,
   left: Quantity | null,
@@ -114,10 +114,19 @@ export function apply(
   }
   const result =
     inDecimal && typeof a === 'number' && typeof b === 'number'
-      ? Number((fromQuantity(calculate(operator, parse(decimalOf(a))!, parse(decimalOf(b))!)) as Decimal).text)
+      ? calculateInDecimal(operator, a, b)
       : calculate(operator, a, b);
   if (!fits(result)) throw new RangeError(`${describe()} overflows`);
   return result;
+}
+
+function calculateInDecimal(operator: Operator, left: number, right: number): number {
+  const result = fromQuantity(calculate(operator, parse(decimalOf(left))!, parse(decimalOf(right))!)) as Decimal;
+  const nearest = Number(result.text);
+  if (!Number.isFinite(nearest) || compareNumbers(decimalOf(nearest), result) === 0) return nearest;
+  throw new RangeError(
+    `${left} ${operator} ${right} is ${result.text}, which does not fit a number. Declare the field 'decimal', or set a value that you have rounded`,
+  );
 }
 
 function calculate(operator: Operator, left: Quantity, right: Quantity): Quantity {

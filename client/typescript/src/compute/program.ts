@@ -35,6 +35,8 @@ export const OPS = [
   'unequal',
 ];
 
+const ENDS_OF_STATEMENTS = ['store', 'return', 'less', 'atMost', 'equal', 'unequal'];
+
 /** For each shape that a field may have, its code on the wire and the kind of its values. */
 const TYPES: Readonly<Partial<Record<Layout['kind'], readonly [number, string]>>> = {
   bigint: [3, 'integer'],
@@ -97,12 +99,16 @@ export class Program {
     return layoutOfField(this.layout, name)?.isRequired === true;
   }
 
-  /** Evaluates it, given each field's value before. There is no result if a comparison is false. */
-  run(input: (name: Key) => Quantity | null, inDecimal = false): Result | undefined {
+  /**
+   * Evaluates it, given each field's value before. There is no result if a comparison is false.
+   *
+   * @param decimals the fields that are read as numbers, and stored as decimals
+   */
+  run(input: (name: Key) => Quantity | null, decimals: readonly Key[] = []): Result | undefined {
     const result: Result = { written: new Map(), returned: new Map() };
     const stack: (Quantity | null)[] = [];
     const popTwo = () => stack.splice(-2) as [Quantity | null, Quantity | null];
-    for (const instruction of this.code) {
+    for (const [at, instruction] of this.code.entries()) {
       switch (instruction.op) {
         case 'constant':
           stack.push(instruction.value);
@@ -125,10 +131,18 @@ export class Program {
           if (!holds(instruction.op, ...popTwo())) return undefined;
           break;
         default:
-          stack.push(apply(instruction.op, ...popTwo(), inDecimal));
+          stack.push(apply(instruction.op, ...popTwo(), decimals.length > 0 && this.#servesAny(at, decimals)));
       }
     }
     return result;
+  }
+
+  /** Tells whether the operation's result goes into one of these fields, or into a comparison with one. */
+  #servesAny(at: number, names: readonly Key[]): boolean {
+    const ends = this.code.flatMap(({ op }, i) => (ENDS_OF_STATEMENTS.includes(op) ? i : []));
+    const [from, to] = [ends.filter((end) => end < at).at(-1) ?? -1, ends.find((end) => end > at)!];
+    const deciding = this.code.slice(this.code[to]!.op === 'store' ? to : from + 1, to + 1);
+    return deciding.some((instruction) => 'name' in instruction && names.includes(instruction.name));
   }
 
   #typeOf(name: Key): readonly [number, string] {

@@ -187,6 +187,13 @@ export const mixedMembers = (site: Site): Error =>
       `To replace or remove such a record, list the fields of each, as in ${UNION_EXAMPLE}.`,
   );
 
+export const unnamedMember = (site: Site): Error =>
+  refusalAt(
+    site,
+    `The shape of '${site.collection}' does not list a union's members, so an update could change one that a newer program has added. ` +
+      `Name the member, as in onlyIf: { $type: 'Lift' }, or list the fields of each, as in ${UNION_EXAMPLE}.`,
+  );
+
 const unknownIn = ({ unknown }: Pick<Origin, 'unknown'>): string =>
   Array.from(readFields(bytesOfKey(unknown)).keys(), (name) => `'${textOfKey(name)}'`).join(', ');
 

@@ -208,13 +208,11 @@ export const layoutOfMember = (union: Layout, type: unknown): Layout =>
   };
 
 /**
- * Tells whether the layout is that of a union whose shape lists the fields of all its members together. Unless each is a scalar that all of
- * them have, a stored record may have one that its own member lacks in this program.
+ * Tells whether the layout is that of a union whose shape lists the fields of all its members together. A stored record may then have one
+ * that its own member lacks in this program.
  */
-const mixesMembers = ({ fields, isOfUnion }: Layout): boolean =>
-  !isOfUnion &&
-  fields?.has(TYPE_FIELD) === true &&
-  [...fields.values()].some((field) => field.isOptional === true || (field.fields ?? field.element) !== undefined);
+export const mixesMembers = ({ fields, isOfUnion }: Layout): boolean =>
+  !isOfUnion && fields?.has(TYPE_FIELD) === true && fields.size > 1;
 
 const HIDES_MEMBERS = new WeakMap<Layout, boolean>();
 

@@ -9,7 +9,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.DecimalNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
 import com.fasterxml.jackson.databind.node.TextNode;
@@ -121,8 +120,6 @@ public final class JsonOutline {
                 }
             }
             return object;
-        } else if (in.hasToken(JsonToken.VALUE_NUMBER_FLOAT) && !Fractions.isFloat(in)) {
-            return DecimalNode.valueOf(Fractions.toDecimal(in));
         }
         return in.hasToken(JsonToken.VALUE_STRING) ? TextNode.valueOf(in.getText()) : JSON.readTree(in);
     }

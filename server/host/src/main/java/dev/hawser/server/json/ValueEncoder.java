@@ -119,9 +119,7 @@ final class ValueEncoder {
                 require(
                         Double.isFinite(in.getDoubleValue()),
                         "a number is too large for a float. Write it as {\"$decimal\": \"...\"}");
-                yield Fractions.isFloat(in)
-                        ? Values.ofDouble(in.getDoubleValue())
-                        : Values.ofDecimal(Fractions.toDecimal(in));
+                yield Values.ofDouble(in.getDoubleValue());
             }
             case START_ARRAY -> list(roomBytes);
             case START_OBJECT -> beginObject() ? typed(roomBytes) : record(roomBytes);

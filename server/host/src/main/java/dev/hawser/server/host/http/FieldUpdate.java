@@ -17,6 +17,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.CollectionKey;
+import dev.hawser.kernel.values.KnownFields;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.json.TypedJson;
@@ -148,17 +149,18 @@ final class FieldUpdate {
         }
     }
 
-    /** A field that is set may have held a record, whose fields go with it. */
-    private static void keepFields(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
-        if (set.length == 0) {
+    /**
+     * A field that is set may have held a record, whose fields go with it. And in a record of a sealed type that the program does not know, a
+     * field's name may mean anything.
+     */
+    private void keepFields(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
+        boolean needsKnownMember = knows.hasMembers() && KnownFields.memberIn(Slice.of(expected)) == null;
+        if (set.length == 0 && !needsKnownMember) {
             return;
         }
         var lost = new AtomicReference<List<List<String>>>(List.of());
         Predicate<byte @Nullable []> losesNone = object -> {
-            lost.set(
-                    object == null
-                            ? List.of()
-                            : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN));
+            lost.set(object == null ? List.of() : lostFrom(object, set, knows, needsKnownMember));
             return Objects.requireNonNull(lost.get()).isEmpty() || !run.takesRefutation();
         };
         boolean isOwn = share.writesTo(key).stream()
@@ -170,6 +172,13 @@ final class FieldUpdate {
                         share.base().name(), key, Objects.requireNonNull(lost.get()), knows, "overwrite");
             }
         });
+    }
+
+    private static List<List<String>> lostFrom(byte[] object, byte[] set, FieldNames knows, boolean needsKnownMember) {
+        String member = needsKnownMember ? KnownFields.memberIn(Slice.of(object)) : null;
+        return member != null && !knows.members().has(member)
+                ? List.of(List.of(KnownFields.TYPE_FIELD, member))
+                : LostFields.of(object, Fields.merge(object, set), knows, Removals.MAX_NAMES_SHOWN);
     }
 
     /** The leader denies an attempt with an object on which the program fails. The next run then reads that, and can say why. */
