@@ -296,6 +296,10 @@ public final class Copies {
 
     private void onSent(OpenCopy copy, int bytes) {
         if (copy instanceof HubCopy) {
+            if (bytes >= Mesh.LARGE_MESSAGE_BYTES) {
+                // The link takes a chunk that the mesh is not carrying to have arrived.
+                context.courier().flush(copy.to);
+            }
             link.onSent(copy.to, copy.id, bytes, copy.isOver(), context.nowMicros());
         }
         copy.isBeingCut = false;

@@ -97,10 +97,10 @@ final class CopyLink {
     boolean hasRoom(long cuttingBytes, long nowMicros) {
         noteArrivals(nowMicros);
         long mostBytes = Math.max(LEAST_BYTES, 2 * arrivedBytes);
-        if (onTheWay.isEmpty() || countedBytes(mostBytes / 2) + cuttingBytes < mostBytes) {
+        if (countedBytes(mostBytes / 2) + cuttingBytes < mostBytes) {
             return true;
         }
-        if (nowMicros - onTheWay.get(0).sentAtMicros > MEASURED_MICROS / 2) {
+        if (!onTheWay.isEmpty() && nowMicros - onTheWay.get(0).sentAtMicros > MEASURED_MICROS / 2) {
             narrowUntilMicros = nowMicros + NARROW_MICROS;
         }
         return false;

@@ -57,6 +57,12 @@ class CopyLinkTest {
         }
     }
 
+    @Test
+    void chunksThatAreBeingCutCountThoughNoneIsOnItsWay() {
+        assertThat(link.hasRoom(CHUNK_BYTES, nowMicros)).isTrue();
+        assertThat(link.hasRoom(4L * CHUNK_BYTES, nowMicros)).isFalse();
+    }
+
     private boolean trySendTo(int hub) {
         if (!link.hasRoom(0, nowMicros)) {
             return false;
