@@ -528,6 +528,22 @@ class TurnsTest {
         assertThat(turns.holdOff(late, false)).isNull();
     }
 
+    @Test
+    void aGrantThatAwaitsTheLogIsSentThoughAnotherAttemptWinsMeanwhile() {
+        kind = TurnKind.HOT;
+        unappliedWrite = group.state().last() + 1;
+        Attempt winner = increment();
+        Attempt holder = increment();
+        queue(holder);
+        assertThat(granted).isEmpty();
+
+        turns.onWon(winner);
+        group.commit(group.attempt(put(OTHER)));
+        passTime(0);
+
+        assertThat(granted).containsExactly(holder.id());
+    }
+
     /** Has holders come one after the other, each of which is back after so long. */
     private void useTurns(int count, long micros) {
         for (int turn = 0; turn < count; turn++) {
