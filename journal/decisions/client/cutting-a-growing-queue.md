@@ -71,6 +71,8 @@ In the last two the overload itself raised the capacity, so the offer was only 1
 
 On four cores of a busy machine, at `--scale 0.02`, the old rule kept 72% and was normal after 6.8 s. Four runs with cuts kept 32 to 87%, and were normal after 1.7 to 6.8 s. In the worst, the services' bodies waited seconds for the threads that they shared with the consoles. We did not trace that.
 
+There, at 4,900 commits a second or about 70% of the capacity, one run each of `freeze-server` and `stutter-spell` failed no call. `OverloadTest.troubleOfUpToFourSeconds…` has stalls, slow spells and a starved process at 70 and 85%.
+
 ## What it costs
 
 - A raised load that lasts over 3 s is refused, though its calls might have met their deadlines. So is a cluster that serves under about two thirds of the usual load for over 6.5 s.
