@@ -299,6 +299,7 @@ final class Engine implements Connection.Listener, Views.Listener, Shortcuts.Lis
     public void onTick() {
         watchers.onTick();
         views.onTick();
+        connection.onHotKeys(shortcuts.knowsHotKeys());
         leases.onTick();
         bodies.onTick();
     }

@@ -33,6 +33,7 @@ final class ScriptedGateway implements Dialer {
     List<Integer> unavailable = List.of();
     boolean answering = true;
     boolean congested;
+    boolean urgent;
     /** Whether each probe is also named by an empty frame, which keeps the view's age low. */
     boolean keepsViewFresh;
 
@@ -182,6 +183,11 @@ final class ScriptedGateway implements Dialer {
 
         @Override
         public void setReading(boolean reading) {}
+
+        @Override
+        public void setUrgent(boolean isUrgent) {
+            urgent = isUrgent;
+        }
 
         @Override
         public void close() {

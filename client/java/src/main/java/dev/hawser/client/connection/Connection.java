@@ -55,6 +55,7 @@ public final class Connection {
     private @Nullable RouteChooser chooser;
     private @Nullable AddressBook addresses;
     private int turnsAwaited;
+    private boolean hasHotKeys;
     private volatile long cluster;
     private volatile int version;
     private volatile boolean hasOverloadToReport;
@@ -141,8 +142,20 @@ public final class Connection {
     /** Hears that a call has asked for a turn, or has ceased to await or hold it. Others may queue behind it meanwhile. */
     public void onTurn(boolean isAwaited) {
         turnsAwaited += isAwaited ? 1 : -1;
+        tellUrgency();
+    }
+
+    /** Hears whether the process writes hot keys. Each moment that its frames and attempts wait then makes a conflict likelier. */
+    public void onHotKeys(boolean hasAny) {
+        if (hasHotKeys != hasAny) {
+            hasHotKeys = hasAny;
+            tellUrgency();
+        }
+    }
+
+    private void tellUrgency() {
         if (session != null) {
-            session.setUrgent(turnsAwaited > 0);
+            session.setUrgent(hasHotKeys || turnsAwaited > 0);
         }
     }
 
@@ -546,7 +559,7 @@ public final class Connection {
         onSwitched(welcome.version());
         addresses().onWelcomed();
         failures.onWelcomed();
-        from.setUrgent(turnsAwaited > 0);
+        tellUrgency();
         probes.onWelcome();
         onGateways(from, welcome.gateways());
         probe();
