@@ -19,4 +19,4 @@ On five real cores, `peak --gateways 2 --scale 0.01 --rate 5 --writers 4 --fault
 
 **What is left.** With that rule, a frozen leader on 46 slow machines still [failed 282,765 calls](../runs/0.6.0/real-machines.md#faults). No ordinary call failed in the first three seconds, but the successor stayed under the offered rate for twenty. With a cheaper leader no ordinary call failed in one run, and 11,279 calls failed in another, whose hosts were bad and whose header was failing before the strike. Only a benchmark shows it.
 
-**Later work.** [A profile](../decisions/host/what-a-change-of-leader-costs.md) put the long dips down to successors on slow machines. The better follower now succeeds, half of the gateways no longer ask the frozen leader for their feed, and a backlog no longer has every page of the shares copied. No run at full size has yet shown that this fails no call.
+**Later work.** [A profile](../decisions/host/what-a-change-of-leader-costs.md) put the long dips down to successors on slow machines. The better follower now succeeds, half of the gateways no longer ask the frozen leader for their feed, and a backlog no longer has every page of the shares copied. At full size, one run with a frozen leader and one with a rolling restart then failed no call. One on bad hosts, with two hand-overs before the freeze, failed 3,237.

@@ -56,6 +56,8 @@ In four runs the lead moved under load only to a better machine by the samples, 
 - **It went to the worst machine before and after the load,** for factors of 2.2 and 3.6. The objects' thread also reads the copies that gateways ask for. So the leader's was at 0.2 to 0.5 cores, while the followers' averages of five seconds were on their way down to nothing. Speeds are now those of the last second, and count only while every replica is applying.
 - **After a frozen leader, the worst machine won the election,** as we infer by its longer log. It made 19, 20, 40, 48, 47, 45, 37, 29 and 39 thousand of the 58 offered, with its thread full at 14 µs a commit, until the rule moved the lead. Its successor made 23, 54 and 76, at 10 µs. A winner that is clearly the slower now hands over at its first tick.
 
+In a later run the lead moved three times in 100 s, each time from a host that withheld 1.3 to 2.7 cores. Withheld time may partly follow the lead: one store lost 1.3 to 1.9 cores as leader, and 0.1 to 0.2 soon after. But it lost up to 2.1 as a follower later, so that run cannot tell. A move counts as having helped after ten seconds, which is too soon if a host reacts more slowly than that.
+
 ## What it costs
 
 A store reads `/proc/stat` five times a second, and its pings have two more numbers.

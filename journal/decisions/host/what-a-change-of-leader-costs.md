@@ -40,6 +40,19 @@ This is one run of full `peak` on 43 machines, with a frozen leader. Its entries
 
 So the long dip was a slow machine at its limit, which had nothing to make up a backlog with. Only the first second or two are the change's own. In them the best compiler takes 0.7 cores on the successor, and up to 0.9 on the median driver.
 
+## After the changes
+
+These are single runs of full `peak` on 43 machines, with the other changes to speed of this release too, and on other hosts. So they do not show any change's gain by itself.
+
+| | Thousands of ordinary commits by the second, of 58 | The header's, of 100 | Longest stall | Failed calls |
+|---|---|---|---|---|
+| A frozen leader | 26, 72, 75, 57 | 17, 66, 89, 96, 120 | 0.77 s | 0 |
+| A rolling restart, its worst two moments | 53, 62, 57, and 55, 59, 58 | 62, 78, 80, 91, and 47, 57, 73, 81 | 0.69 s | 0 |
+| Two forced hand-overs and a frozen leader, while all stores lost a fifth or more | 42, 71, and 50, 26, 72, and 38, 77 | Under 70 for half a minute | 1.9 s | 3,237 |
+
+So a successor now exceeds the offered rate in its second second. **The header still falls behind by seconds, and a planned change still stalls some view for over 0.15 s.**
+The forced hand-overs went to slower machines, which passed the lead on at once, and the second time twice over. A leader that stops chooses the better follower by itself, and the rolling restart had no such bounce.
+
 ## What is left
 
 - **A successor's first second costs two to three times as much for each commit,** when it begins behind a backlog. We have no profile of that on real machines. One cause is mended, and the losers' second tries and turns are another.
