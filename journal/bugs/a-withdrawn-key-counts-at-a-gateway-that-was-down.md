@@ -8,7 +8,7 @@ Reports: issue 78. Harm: security. State: fixed.
 
 **Cause.** A gateway goes on with its saved keys for an hour after their fetch, and gateways told each other nothing of keys.
 
-**Fix.** A gateway that cannot fetch the keys asks the others, and takes and saves the newest set from the same address. Keys travel with their age, to which the round trip is added, so a wrong clock cannot bring back an older set. Saved keys count only once all other gateways have answered, or have had three seconds. One that is silent is asked until it answers. This also reaches a running gateway that alone is cut off from the provider, and one with an empty folder.
+**Fix.** A gateway that cannot fetch the keys asks the others, and takes and saves the newest set from the same address. Keys travel with their age, to which the round trip is added, so the gateways' clocks need not agree. One that is [set back](a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md) is another matter. Saved keys count only once all other gateways have answered, or have had three seconds. One that is silent is asked until it answers. This also reaches a running gateway that alone is cut off from the provider, and one with an empty folder.
 
 A withdrawal that only stopped gateways have seen is like one that none has seen: the last keys count until one of those or the provider is back, for at most the hour.
 

@@ -11,3 +11,5 @@
 | The store's `FullClusterTest.noRoomIsSetAside…` | It was expected to fail, and took the shares' own bytes out of the objects | They are no longer among those, which it checks, and it demands the exact sum |
 | `ImporterTest.newSharesCannotLapse…`, `ConfinedWriterTest.aTokenForAllTheOldShares…` | They were expected to fail | They pass unchanged |
 | `ConfinedWriterTest.fill` | It made its own gateway and identity | A helper that new tests share does that, and the checks are the same |
+
+`ConfinedWriterTest` can now start its cluster with several groups, and `TappedImport` can refuse a transaction. The tests that they had run as before.

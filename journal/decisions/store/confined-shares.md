@@ -28,4 +28,4 @@ Five shares of a tenth each still filled the cluster.
 | Hold each of the token's shares to its size | A move between two of them would be refused, though it passes in a full cluster |
 | **The leader takes the cluster for full, for that identity** | Chosen |
 
-From the warning on, a sample also names the identity and its patterns. From 45% on, each leader adds up the matching shares of its group, and stops the identity if they exceed the group's part of the tenth. Every attempt already names its owner, so the test is one lookup, and is made only while some share is limited. An admin's writes to the same shares go on, and lift nothing. Creations are judged at the gateway, which alone knows the grants.
+From the warning on, a sample also names the identity and its patterns. From 45% on, each leader adds up the matching shares of its group, and stops the identity if they exceed the group's part of the tenth. The groups that have its shares get equal parts. At first all groups did, which [left one share too little](../../bugs/several-groups-refuse-a-tenant-far-below-its-tenth.md). Every attempt already names its owner, so the test is one lookup, and is made only while some share is limited. An admin's writes to the same shares go on, and lift nothing. Creations are judged at the gateway, which alone knows the grants.

@@ -53,6 +53,15 @@ public final class BulkWriter {
         }
     }
 
+    /** Says that the servers have turned a transaction away even when it came alone. Smaller ones may pass. */
+    public static final class OverloadException extends RejectedException {
+        private static final long serialVersionUID = 1;
+
+        private OverloadException(String message) {
+            super(message);
+        }
+    }
+
     private record Work(
             TransactionOptions options, Consumer<RawTransaction> body, Consumer<DuplicateException> onDuplicate) {}
 
@@ -209,6 +218,9 @@ public final class BulkWriter {
                             .formatted(job, Objects.toString(aborted.conflict(), "an earlier one"))));
         } else if (!(outcome instanceof Outcome.Committed)) {
             String message = "The " + job + " was interrupted: " + outcome + ". Run it again to go on.";
+            if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.OVERLOADED) {
+                throw new OverloadException(message);
+            }
             throw outcome instanceof Outcome.Unknown
                     ? new IllegalStateException(message)
                     : new RejectedException(message);

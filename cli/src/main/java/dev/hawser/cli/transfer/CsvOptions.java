@@ -111,6 +111,11 @@ final class CsvOptions {
                         .anyMatch(Objects::nonNull);
     }
 
+    /** Tells whether it has an option that the lines of an export cannot have. */
+    boolean isAboutRecords() {
+        return isAboutCells() || Stream.of(share, collection, key, types).anyMatch(Objects::nonNull);
+    }
+
     boolean hasHeader() {
         return columns == null || headerLine != null;
     }

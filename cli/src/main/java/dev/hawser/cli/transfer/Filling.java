@@ -164,8 +164,11 @@ public final class Filling {
         List<ListedShare> own = ownIn(spool);
         List<Share> opened = own.isEmpty() ? List.of() : generations.open(own);
         own.forEach(share -> fill(share.name(), arrivalOf(share, spool, redirect), Long.MAX_VALUE));
-        committer.accept(takePending());
-        opened.forEach(Share::close);
+        try {
+            committer.accept(takePending());
+        } finally {
+            opened.forEach(Share::close);
+        }
     }
 
     private List<ListedShare> ownIn(Spool spool) {

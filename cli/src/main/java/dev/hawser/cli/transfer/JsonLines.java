@@ -15,9 +15,15 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A file with one JSON object on each line, as an export has. */
-record JsonLines(TextFile file) implements EntrySource {
+record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements EntrySource {
+    /** An export names each entry's kind, in this place. */
+    private static final Pattern OF_AN_EXPORT =
+            Pattern.compile("^\\{\"share\":\"[^\"]*\",(\"collection\":\"[^\"]*\",)?\"kind\":\"");
+
     static final ObjectReader JSON = new JsonMapper(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNameLength(Fields.MAX_OBJECT_BYTES)
@@ -28,9 +34,35 @@ record JsonLines(TextFile file) implements EntrySource {
                     DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
                     DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
+    JsonLines(TextFile file) {
+        this(file, null);
+    }
+
+    /** Refuses lines whose backslashes PostgreSQL's COPY may have doubled, unless the escapes are named or an export has written them. */
+    static JsonLines checked(TextFile file, Dialect.@Nullable Escapes escapes) throws IOException {
+        if (escapes == null && !isAnExport(file)) {
+            CopiedJson.requireOneReading(file);
+        }
+        return new JsonLines(file, escapes);
+    }
+
+    private static boolean isAnExport(TextFile file) throws IOException {
+        try (BufferedReader in = file.open()) {
+            return in.lines().anyMatch(OF_AN_EXPORT.asPredicate());
+        }
+    }
+
+    @Override
+    public void addTo(Plan plan) {
+        if (escapes != null) {
+            plan.option("--escapes", escapes);
+        }
+    }
+
     @Override
     public void forEach(Consumer<EntrySource.Line> action) throws IOException {
-        try (BufferedReader in = file.open()) {
+        try (BufferedReader in =
+                escapes == Dialect.Escapes.BACKSLASH ? new BufferedReader(new CopiedJson(file.open())) : file.open()) {
             long number = 1;
             for (String next = in.readLine(); next != null; next = in.readLine(), number++) {
                 String text = next;

@@ -1,7 +1,10 @@
 package dev.hawser.cli.transfer;
 
 import dev.hawser.Hawser;
+import dev.hawser.Outcome;
+import dev.hawser.RefusalReason;
 import dev.hawser.Transaction;
+import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.cli.backup.ScratchFile;
 import dev.hawser.cli.common.BulkWriter;
@@ -26,7 +29,8 @@ final class TappedImport {
     enum Fate {
         ARRIVES,
         IS_LOST,
-        LOSES_ITS_ANSWER
+        LOSES_ITS_ANSWER,
+        IS_TOO_LARGE
     }
 
     private final TestCluster cluster;
@@ -87,7 +91,10 @@ final class TappedImport {
     @SuppressWarnings("unchecked")
     private CompletableFuture<?> transact(Hawser client, TransactionOptions options, Function<?, ?> body) {
         Fate fate = before.apply(transactions++);
-        if (fate != Fate.IS_LOST) {
+        if (fate == Fate.IS_TOO_LARGE) {
+            return CompletableFuture.completedFuture(
+                    new Outcome.Refused<>(new TransactionId(0, 1, 1), RefusalReason.OVERLOADED, "too large"));
+        } else if (fate != Fate.IS_LOST) {
             var hasRun = new AtomicBoolean();
             sent.add(client.transactAsync(options, tx -> {
                 Object result = ((Function<Transaction, ?>) body).apply(tx);

@@ -21,13 +21,19 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Without any quota, a token for one share cannot stop the others from growing, and a cluster's only tenant can still use all of it. */
 class ConfinedWriterTest {
-    private final Scenario story = new Scenario(3, 3, 1);
-    private final SimulatedClient office;
+    private Scenario story;
+    private SimulatedClient office;
 
     ConfinedWriterTest() {
+        start(1);
+    }
+
+    private void start(int groups) {
+        story = new Scenario(3, 3, groups);
         for (SimulatedServer store : story.cluster.stores()) {
             store.setHeapBytes(32 << 20);
             store.kill();
@@ -108,6 +114,44 @@ class ConfinedWriterTest {
         }
         assertThat(story.await(small.hawser().createAsync(List.of("small/new"))))
                 .hasSize(1);
+    }
+
+    @Test
+    void aTenantInOneOfSeveralGroupsHasItsWholeTenth() {
+        assertThatATwentiethMayGrow(1);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/several-groups-refuse-a-tenant-far-below-its-tenth.md")
+    void soHasOneWithEmptySharesInTheOthers() {
+        assertThatATwentiethMayGrow(20);
+    }
+
+    private void assertThatATwentiethMayGrow(int shares) {
+        start(4);
+        HawserClient small = connect(6, "write:small/*", "read:share0").hawser();
+        List<String> names =
+                IntStream.range(0, shares).mapToObj(n -> "small/" + n).toList();
+        SharedMap<String, String> own =
+                story.await(small.createAsync(names)).get(0).map("plans", String.class);
+        fillTo(dataPercent() + 6, small, own);
+        fillTo(46, office.hawser(), office.share("share1").map("plans", String.class));
+
+        for (int more = 0; more < 5; more++) {
+            String key = "more " + more;
+            assertThat(story.await(small.runAsync(tx -> own.put(tx, key, "x".repeat(40_000)))))
+                    .isInstanceOf(Outcome.Committed.class);
+            story.passMillis(1_000);
+        }
+    }
+
+    private void fillTo(long percent, HawserClient writer, SharedMap<String, String> map) {
+        for (int round = 0; dataPercent() < percent; round++) {
+            String key = "key " + round;
+            assertThat(story.await(writer.runAsync(tx -> map.put(tx, key, "x".repeat(40_000)))))
+                    .isInstanceOf(Outcome.Committed.class);
+            story.passMillis(100);
+        }
     }
 
     @Test

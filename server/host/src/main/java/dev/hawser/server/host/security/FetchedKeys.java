@@ -102,12 +102,16 @@ final class FetchedKeys implements TokenKeys.Source {
         }
     }
 
-    /** Passes on the saved keys, if they are of this address. */
+    /** Passes on the saved keys, if they are of this address. If the clock is now before their fetch, they may have any age, and do not count. */
     void recall(Taker taker) {
         try {
             List<String> lines = Files.exists(saved) ? Files.readAllLines(saved) : List.of();
             if (lines.size() == 3 && lines.get(0).equals(address.toString())) {
-                taker.take(lines.get(2), Instant.parse(lines.get(1)));
+                Instant fetchedAt = Instant.parse(lines.get(1));
+                if (fetchedAt.isAfter(Instant.now())) {
+                    throw new IOException("the clock has been set back since " + fetchedAt);
+                }
+                taker.take(lines.get(2), fetchedAt);
             }
         } catch (IOException | DateTimeParseException damaged) {
             LOG.warn("The saved keys in {} cannot be used: {}", saved, damaged.toString());

@@ -45,6 +45,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
     private static final Problem WITHDRAWN =
             new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
 
+    /** The time is that of {@link #now}. */
     private record Reading(KeySet keys, Instant at) {}
 
     /** Where the keys come from. Reading may block. */
@@ -58,6 +59,8 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
     private final ScheduledExecutorService refresher =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("hawser-token-keys", true));
     private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
+    private final Instant startedAt = Instant.now();
+    private final long startedAtNanos = System.nanoTime();
     private final URI location;
 
     /** How long the last keys serve while their source fails. */
@@ -144,7 +147,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         }
         return isOlder(ownReadAt, PATIENCE) && firstRefresh.isDone()
                 ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
-                        .formatted(reading().at.plus(outage), location, cause)
+                        .formatted(onWallClock(reading().at.plus(outage)), location, cause)
                 : "";
     }
 
@@ -160,8 +163,17 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(reading().at, outage);
     }
 
-    private static boolean isOlder(Instant time, Duration age) {
-        return Instant.now().isAfter(time.plus(age));
+    private boolean isOlder(Instant time, Duration age) {
+        return now().isAfter(time.plus(age));
+    }
+
+    /** It does not follow a clock that is set, which would make withdrawn keys seem newer than those of other gateways. */
+    private Instant now() {
+        return startedAt.plusNanos(System.nanoTime() - startedAtNanos);
+    }
+
+    private Instant onWallClock(Instant time) {
+        return Instant.now().plus(Duration.between(now(), time));
     }
 
     boolean isFetched() {
@@ -180,17 +192,14 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         return own.at.equals(Instant.EPOCH)
                 ? null
                 : new Fetched(
-                        location.toString(),
-                        own.keys.text(),
-                        Math.max(0, ChronoUnit.MICROS.between(own.at, Instant.now())));
+                        location.toString(), own.keys.text(), Math.max(0, ChronoUnit.MICROS.between(own.at, now())));
     }
 
     @Override
     public void offer(Fetched other) {
         if (other.source().equals(location.toString())) {
             try {
-                var offered =
-                        new Reading(parse(other.keys()), Instant.now().minus(other.ageMicros(), ChronoUnit.MICROS));
+                var offered = new Reading(parse(other.keys()), now().minus(other.ageMicros(), ChronoUnit.MICROS));
                 latest.updateAndGet(own -> offered.at.isAfter(own.at) ? offered : own);
             } catch (IOException unusable) {
                 LOG.debug("Another gateway's keys cannot be used", unusable);
@@ -219,19 +228,19 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
                 LOG.warn(
                         "Cannot use {}, so its earlier keys count until {}: {}",
                         location,
-                        reading().at.plus(outage),
+                        onWallClock(reading().at.plus(outage)),
                         failed.toString());
             }
             failure = failed.toString();
         }
         Reading present = reading();
         if (!present.at.equals(Instant.EPOCH)) {
-            source.keep(present.keys.text(), present.at);
+            source.keep(present.keys.text(), onWallClock(present.at));
         }
     }
 
     private void take(String text) throws IOException {
-        var read = new Reading(parse(text), Instant.now());
+        var read = new Reading(parse(text), now());
         latest.set(read);
         ownReadAt = read.at;
     }

@@ -59,6 +59,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class JwtAuthenticatorTest {
@@ -451,6 +452,43 @@ class JwtAuthenticatorTest {
         token.sign(new ECDSASigner(key));
 
         assertThat(check(token.serialize())).isInstanceOf(Identity.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {120, 7_200, 1_000_000_000})
+    void keysThatSeemSavedInTheFutureAreNotPassedOnAndLoseToAnyOthers(int seconds) throws Exception {
+        assertThatAWithdrawalHoldsWithKeysSavedAt(Instant.now().plusSeconds(seconds));
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md")
+    void soDoThoseThatOnlySeemYoungerThanTheyAre() throws Exception {
+        assertThatAWithdrawalHoldsWithKeysSavedAt(Instant.now());
+    }
+
+    /** The key was withdrawn after it was saved, and another gateway saw that ten minutes ago. */
+    private void assertThatAWithdrawalHoldsWithKeysSavedAt(Instant time) throws Exception {
+        var http = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        http.start();
+        try {
+            String address = "http://127.0.0.1:" + http.getAddress().getPort() + "/missing";
+            Files.write(
+                    dataFolder.resolve("fetched-token-keys"),
+                    List.of(address, time.toString(), new JWKSet(key).toString()));
+            restartWith(URI.create(address));
+            SharedKeys shared = Objects.requireNonNull(authenticator.sharedKeys());
+            SharedKeys.Fetched passedOn = shared.latest();
+            ECKey next = newKey();
+
+            shared.offer(new SharedKeys.Fetched(address, new JWKSet(next).toString(), 600_000_000));
+            shared.onOthersHeard();
+
+            assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+            assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
+            assertThat(passedOn == null || passedOn.ageMicros() > 600_000_000).isTrue();
+        } finally {
+            http.stop(0);
+        }
     }
 
     private void restartWith(URI keys) {

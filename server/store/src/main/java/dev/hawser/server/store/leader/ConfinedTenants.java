@@ -20,7 +20,8 @@ import java.util.function.IntPredicate;
 
 /**
  * Does for all shares of a confined writer together what {@link ConfinedShares} does for each. While some heap is past that point, the
- * cluster counts as full for a writer whose shares take more than it is assured of. Each group allows it an equal part of that.
+ * cluster counts as full for a writer whose shares take more than it is assured of. Each group that has some of them allows it
+ * an equal part of that.
  */
 final class ConfinedTenants {
     private static final int MOST_WRITERS = 4_096;
@@ -85,20 +86,21 @@ final class ConfinedTenants {
 
     private boolean isLarge(Tenancy tenancy, List<Room> rooms) {
         long assuredBytes = rooms.stream()
-                        .filter(room -> room.replicaOf(context.group()) != null)
-                        .mapToLong(ConfinedShares::assuredBytesIn)
-                        .min()
-                        .orElse(Long.MAX_VALUE)
-                / context.roster().dataGroups().size();
+                .filter(room -> room.replicaOf(context.group()) != null)
+                .mapToLong(ConfinedShares::assuredBytesIn)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        Set<Integer> groups = new HashSet<>(Set.of(context.group()));
         long bytes = 0;
         for (Iterator<ShareEntry> shares =
                         tenancy.sharesAmong(context.roster()::sharesWithPrefix).iterator();
-                shares.hasNext() && bytes <= assuredBytes; ) {
+                shares.hasNext() && bytes <= assuredBytes / groups.size(); ) {
             ShareEntry share = shares.next();
+            groups.add(share.group());
             if (share.group() == context.group() && !hasQuota.test(share.id())) {
                 bytes += ShareObjects.OWN_BYTES + objectsOf.apply(share.id()).heldBytes();
             }
         }
-        return bytes > assuredBytes;
+        return bytes > assuredBytes / groups.size();
     }
 }
