@@ -53,8 +53,10 @@ class WithdrawnKeyTest {
             }
             cluster.stopServer(3);
             published.set(Files.readAllBytes(next.tokenKeys()));
-            while (admits(cluster.address(1), old.authority(), old)
-                    || admits(cluster.address(2), old.authority(), old)) {
+            // The key may go between the check of a token and the end of its login.
+            String[] refusals = {"not accepted", "has been withdrawn"};
+            while (admits(cluster.address(1), old.authority(), old, refusals)
+                    || admits(cluster.address(2), old.authority(), old, refusals)) {
                 Thread.sleep(100);
             }
             published.set(new byte[0]);
@@ -82,6 +84,10 @@ class WithdrawnKeyTest {
     }
 
     private static boolean admits(String gateway, Path authority, TrialSecurity signer) {
+        return admits(gateway, authority, signer, new String[] {"not accepted"});
+    }
+
+    private static boolean admits(String gateway, Path authority, TrialSecurity signer, String[] refusals) {
         try {
             Hawser.builder(gateway)
                     .trust(authority)
@@ -91,7 +97,7 @@ class WithdrawnKeyTest {
                     .close();
             return true;
         } catch (HawserException refused) {
-            assertThat(refused).hasMessageContaining("not accepted");
+            assertThat(refused.getMessage()).containsAnyOf(refusals);
             return false;
         }
     }
