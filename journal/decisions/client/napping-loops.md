@@ -2,7 +2,7 @@
 
 **Status: current.** It goes on from [lending-the-loop](lending-the-loop.md). [A starved client](a-starved-client.md) has what was done for a process that is short of time.
 
-**A driver of `peak` sleeps 2,200 times a second where it slept 9,900, and sends a third fewer packets. The goal of 15 cores for all clients is missed.** On 43 machines they took 22.6, where they had taken 23.4 to 28.8 on other hosts.
+**A driver of `peak` sleeps 2,200 times a second where it slept 9,900, and sends a third fewer packets. The goal of 15 cores for all clients is missed.** On 43 machines they took 22.6, and 20.0 with [less inlining](a-starved-client.md), where they had taken 23.4 to 28.8 on other hosts.
 
 ## The problem
 
@@ -27,7 +27,7 @@ So wake-ups and packets could give about a third, and the goal needs 44%.
 
 `CrowdedSockets` calls a loop *crowded* while 16 or more of its sockets are read within 100 ms, and packets come over 500 times a second. A process with one connection, or a few, is never crowded and behaves as before.
 
-- A crowded loop sleeps for the rest of each 2 ms on a second epoll set, which has only the *urgent* links. Those are shortcuts, and a main session while one of its calls awaits or holds a turn. A task from another thread ends the nap. Timers and new bodies wait for its end.
+- A crowded loop sleeps for the rest of each 2 ms on a second epoll set, which has only the *urgent* links. Those are shortcuts, and a main session while its process knows of a hot key, or one of its calls awaits or holds a turn. A task from another thread ends the nap. Timers and new bodies wait for its end.
 - Each pass looks at the urgent set first, and then reads four other sockets, where it read eight.
 - The body that an urgent message sets off runs next, and stays on the loop even while a burst has sent the others to the pool.
 - A link that is not urgent writes at most every 4 ms.
@@ -39,7 +39,7 @@ So wake-ups and packets could give about a third, and the goal needs 44%.
 | `SO_RCVLOWAT` on the other sockets | The loop would have to try every one after each nap |
 | A thread for the urgent links | A connection's state belongs to one thread |
 | Gathering attempts in every client | Not built. A few threads that each await their answer would lose up to three quarters of their rate |
-| [A holder's loop that spins](napping-loops/spinning-holders.patch) from the news that its turn is next | Built as a switch for the real machines, and not adopted |
+| [A holder's loop that spins](napping-loops/spinning-holders.patch) from the news that its turn is next | Switched on 43 machines, it gained nothing |
 
 ## Each change by itself
 
@@ -81,6 +81,7 @@ We have no figure for the grant's wait in the loop by itself. `CrowdedSocketsTes
 
 ## Wrong guesses
 
+- At first only turns made a session urgent. On 43 machines a hot entry then missed the number even in calm seconds, with a p99 of 85 to 130 ms: it may need three attempts, and each took about 20 ms with all the naps on its way. So writers of hot keys no longer wait. That came after all the figures on this page, and was not measured by itself. It wakes a driver for some 20 more sessions.
 - We expected the request for delayed acknowledgements to work only if it was made before a read. For frames every 20 or 36 ms and a probe every 250, it made no difference whether it came before or after: 0.44 to 0.49 acknowledgements for a frame, and 0.46 to 0.51 with no request at all. The probes keep the kernel waiting.
 - We expected naps of 4 ms to be cheaper than those of 2. No gain showed.
 
