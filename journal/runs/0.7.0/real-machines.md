@@ -31,3 +31,9 @@ Clients and gateways now wake less often and send fewer packets, and a queued tu
 ### The question
 
 The fourth visit's hosts were too bad to tell anything. What do long hope, three holders at once, a polling holder, raced entries and a shorter beat for the hot share each gain? And what do hand-overs and a frozen leader cost now?
+
+## The sixth visit
+
+### The question
+
+What are the figures of the build as it stands, in three runs of five minutes, with a frozen leader, a rolling restart and a slow spell?
