@@ -44,7 +44,11 @@ The Java client, and the rules that TypeScript shares.
 | [recovering-from-overload](decisions/client/recovering-from-overload.md) | Why did some overloads outlast their cause? | partly replaced |
 | [useless-turns](decisions/client/useless-turns.md) | Why were four clients slower than one? | current |
 | [order-of-writes](decisions/client/order-of-writes.md) | How do one connection's overlapping writes of an entry end as the last, with no condition on time, and without one round trip for each? | current |
-| [what-a-queued-turn-costs](decisions/client/what-a-queued-turn-costs.md) | Why does a queue of turns outlast its cause, what does a turn cost calm and queued, and what comes next? | current |
+| [what-a-queued-turn-costs](decisions/client/what-a-queued-turn-costs.md) | Why does a queue of turns outlast its cause, what does a turn cost calm and queued, and what comes next? | replaced |
+| [cutting-a-growing-queue](decisions/client/cutting-a-growing-queue.md) | How is an overload told from a burst, and when does a window widen again? | current |
+| [napping-loops](decisions/client/napping-loops.md) | How can a loop that many connections share wake less often, and not hold up a turn? | current |
+| [a-starved-client](decisions/client/a-starved-client.md) | Why did a client that was short of time fall further behind? | current |
+| [marks-in-arrays](decisions/client/marks-in-arrays.md) | Did `moves` become slower after 0.6.0? | current |
 | [deleting-in-the-client](decisions/client/deleting-in-the-client.md) | What was deleted from the client's transactions, and who owns a call's state? | current |
 | [cheap-deliveries](decisions/client/cheap-deliveries.md) | What does a delivery cost the Java client, and what else does a client pay for? | current |
 | [client-views](decisions/client/client-views.md) | Which structure lets a process apply frames and keep old snapshots cheaply? Should values leave the heap? | current |
@@ -142,9 +146,13 @@ Deciding, commits across groups, turns and the history.
 | [one-log-computed-updates](decisions/store/one-log-computed-updates.md) | What may a leader compute? | current |
 | [one-log-turns](decisions/store/one-log-turns.md) | What do turns cost on one log? | current |
 | [three-hops](decisions/store/three-hops.md) | How can a hot key change hands in three hops, and no body see what is not durable? | current |
+| [a-turn-that-has-waited](decisions/store/a-turn-that-has-waited.md) | Which costs of a turn grew with its queue, and what ended each? | current |
+| [stalled-holders](decisions/store/stalled-holders.md) | What may a holder that stalls cost a queue, and should several run at once? | current |
+| [the-leaders-packets](decisions/store/the-leaders-packets.md) | Would fewer packets at the leader, or priorities, shorten a handoff? | current |
+| [what-a-store-waits-for](decisions/store/what-a-store-waits-for.md) | Which long tasks and waits does a group's thread have? | current |
 | [late-holders](decisions/store/late-holders.md) | When is a holder raced, and how does a new leader set its leases? | current |
 | [a-stall-buys-no-lease](decisions/store/a-stall-buys-no-lease.md) | Where does a handoff go on real machines, and why did one driver's stall cost a third of them? | current |
-| [hopeful-turns](decisions/client/hopeful-turns.md) | Whose is the handoff's tail, why do races remove little of it, and what does a backlog cost? | current |
+| [hopeful-turns](decisions/client/hopeful-turns.md) | Whose is the handoff's tail, why do races remove little of it, and what does a backlog cost? | partly replaced |
 | [a-turn-and-other-groups](decisions/store/a-turn-and-other-groups.md) | Can a holder run without the groups that its body does not read? | current |
 | [adopting-ids](decisions/store/adopting-ids.md) | What if two processes run different work under one id? | current |
 | [range-reads](decisions/store/range-reads.md) | How is a range validated without looking at what is in it? | current |
@@ -199,6 +207,7 @@ Frames, sessions and choosing a gateway.
 | [one-log-thin-gateways](decisions/gateway/one-log-thin-gateways.md) | Where does a gateway's time go? | partly replaced |
 | [piles-of-unknowns](decisions/gateway/piles-of-unknowns.md) | Why did 600 unknown outcomes take 18 s to resolve? | current |
 | [gateway-affinity](decisions/gateway/gateway-affinity.md) | Which gateway should serve a process? | current |
+| [fewer-packets](decisions/gateway/fewer-packets.md) | How long may a crowd's beat be, and how often must a busy lane wake? | current |
 | [slow-gateways](decisions/gateway/slow-gateways.md) | When do processes leave a gateway that still answers, and how behind a balancer? | current |
 | [frames](decisions/gateway/frames.md) | How does a gateway feed thousands of views in bounded memory? | partly replaced |
 | [cut-off-gateways](decisions/gateway/cut-off-gateways.md) | How does a gateway tell a lost group from being cut off itself? | partly replaced |
@@ -226,6 +235,8 @@ The network, HTTP, security, placement, recovery and the JVM.
 | [slow-leaders](decisions/host/slow-leaders.md) | What is done about a server that is up, but slow? | current |
 | [best-leader](decisions/host/best-leader.md) | Which store should lead? | partly replaced |
 | [shadow-leaders](decisions/host/shadow-leaders.md) | How does a follower keep a leader's code compiled? | current |
+| [quickest-host](decisions/host/quickest-host.md) | How does the lead find the machine that is quickest and least withheld? | current |
+| [what-a-change-of-leader-costs](decisions/host/what-a-change-of-leader-costs.md) | Why is a successor slow in its first seconds? | current |
 | [stalling-leaders](decisions/host/stalling-leaders.md) | How is a starved leader told from a busy one? | current |
 | [new-leaders](decisions/host/new-leaders.md) | Why does a change of leader cost seconds, and when is it worth that? | partly replaced |
 | [handing-over](decisions/host/handing-over.md) | Why did a planned restart stall commits for as long as a crash? | current |
@@ -304,6 +315,7 @@ The build, and the code as a whole.
 | Page | The question |
 |---|---|
 | [first-trials](runs/0.7.0/first-trials.md) | What did the testers of 0.6.0 and of the first fixes find, and which leads are left? |
+| [real-machines](runs/0.7.0/real-machines.md) | Where does the time go on 43 machines, before and after the work on the storm? |
 
 ### 0.6.0
 

@@ -1,6 +1,6 @@
 # A slow process first hopes to be quick
 
-**Status: current.** It goes on from [a-stall-buys-no-lease](../store/a-stall-buys-no-lease.md). [what-a-queued-turn-costs](what-a-queued-turn-costs.md) corrects what it says of a backlog.
+**Status: partly replaced** by [stalled-holders](../store/stalled-holders.md), where a call in a queue hopes for longer. It goes on from [a-stall-buys-no-lease](../store/a-stall-buys-no-lease.md). [what-a-queued-turn-costs](what-a-queued-turn-costs.md) corrects what it says of a backlog.
 
 ## The problem
 
