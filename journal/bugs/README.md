@@ -23,6 +23,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A doubt on a map's only entry turned off TypeScript's check of types](a-doubt-turns-off-typescripts-check-of-types.md) | a tester | lost data | fixed |
 | [A recovery drops a confirmed commit from a share that it calls sound](a-dropped-commit-leaves-its-share-open.md) | a review, and a story | lost data | fixed |
 | [History that a failed sync left only in the cache counts as saved](a-failed-sync-leaves-history-in-the-cache.md) | the simulation | lost data | fixed |
+| [A flat union shape with an `'any'` field still drops a member's new field](a-flat-union-shape-with-any-still-drops-a-members-new-field.md) | none | lost data | fixed |
 | [One flipped bit cuts a continuous backup short](a-flipped-bit-shortens-a-continuous-backup.md) | none | lost data | fixed |
 | [Servers on each other's data folders destroy every copy](a-folder-does-not-say-whose-it-is.md) | R1 | lost data | fixed |
 | [A force empties a share that had just moved, and deletes the copy that survived](a-force-empties-a-share-that-had-moved.md) | V1 | lost data | fixed |
@@ -93,6 +94,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript `put` to an unopened share changes the types of fields that it did not edit](a-typescript-put-to-an-unopened-share-changes-types.md) | 51 | lost data | fixed |
 | [A TypeScript transaction that ran again trusted its first glimpse, and stored a float over a decimal](a-typescript-rerun-trusts-a-stale-glimpse.md) | a tester | lost data | fixed |
 | [A TypeScript union hides a member's new field](a-typescript-union-hides-a-members-new-field.md) | none | lost data | fixed |
+| [A TypeScript update changes a union's member that its program does not know](a-typescript-update-changes-a-union-member-that-it-does-not-know.md) | none | lost data | fixed |
 | [In TypeScript, a last put of the old value was overtaken](a-typescript-write-of-the-old-value-is-overtaken.md) | a tester | lost data | fixed |
 | [An old Java program rewrites a decimal of 5.00 as 5](a-widened-number-loses-its-scale.md) | none | lost data | fixed |
 | [A write after a look at a lease's note was deleted with the lease](a-write-after-a-look-at-the-note-is-deleted-with-the-lease.md) | a tester | lost data | fixed |
@@ -307,6 +309,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript number takes another entry's digits](a-typescript-number-takes-another-entrys-digits.md) | none | wrong answer | fixed |
 | [A spread in TypeScript turns a decimal into a float](a-typescript-spread-turns-a-decimal-into-a-float.md) | none | wrong answer | fixed |
 | [A TypeScript table sorts decimals as doubles](a-typescript-table-sorts-decimals-as-doubles.md) | none | wrong answer | fixed |
+| [A TypeScript update stores a rounded decimal](a-typescript-update-stores-a-rounded-decimal.md) | none | wrong answer | fixed |
 | [A TypeScript watcher misses the commits between two deletions](a-typescript-watcher-misses-commits-between-two-deletions.md) | none | wrong answer | fixed |
 | [A unique index takes 5, the decimal 5 and 5.00 as three values](a-unique-index-takes-a-number-thrice.md) | none | wrong answer | fixed |
 | [A watcher misses objects of a share that is opened again, in TypeScript](a-watcher-and-a-reopened-share-in-typescript.md) | T10 | wrong answer | fixed |
@@ -356,6 +359,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`changes --from` gives the parts of an unfinished import, and the cluster never takes them back](changes-from-a-folder-gives-a-discarded-import-that-is-never-taken-back.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
+| [JSON from COPY in the form of an export's lines keeps doubled backslashes](copied-json-in-the-form-of-lines-keeps-doubled-backslashes.md) | none | wrong answer | partly fixed |
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
 | [A decimal mark turns a map's text into numbers](decimal-mark-turns-a-maps-text-into-numbers.md) | none | wrong answer | fixed |
@@ -370,7 +374,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [The pages of an HTTP listing show a container twice](http-pages-show-a-container-twice.md) | a tester | wrong answer | fixed |
-| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | fixed |
+| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | open |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
@@ -415,6 +419,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
+| [A clock that was set back spreads a withdrawn key to other gateways](a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md) | none | security | partly fixed |
 | [Without a locale, `revoke --subject jörg` succeeds and revokes nobody](a-command-without-a-locale-garbles-names.md) | none | security | fixed |
 | [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | partly fixed |
 | [A page of another site can create consumers on an unsecured gateway](a-foreign-page-creates-consumers.md) | none | security | fixed |
@@ -508,6 +513,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
+| [A chunk of a copy counts as arrived before it has left, and commits stop on a narrow link](a-chunk-counts-as-arrived-before-it-leaves.md) | none | hang | fixed |
 | [`status` never says that the cluster has settled while a stalling store rests](a-cluster-never-settles-while-a-store-rests.md) | none | hang | fixed |
 | [A consumer loses its place in a long line](a-consumer-loses-its-place-in-a-long-line.md) | none | hang | fixed |
 | [A burst of clients passes for a failed disk](a-crowd-of-clients-stops-the-replicas-for-good.md) | none | hang | fixed |
@@ -590,6 +596,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A backlog of inserts or moves in a list was refused](a-backlog-of-list-inserts-or-moves-is-refused.md) | a tester | broken promise | partly fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
+| [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
@@ -764,6 +771,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A server with an empty folder joins another cluster](an-empty-server-joins-another-cluster.md) | none | broken promise | fixed |
 | [An endless Python deadline lasts a tenth of a second](an-endless-python-deadline-lasts-a-tenth-of-a-second.md) | issue 77 | broken promise | fixed |
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
+| [An HTTP fraction of 17 digits or more makes a `double` field unreadable](an-http-fraction-makes-a-double-field-unreadable.md) | none | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
 | [A computed update overflows an 'integer' unnoticed](an-integer-add-overflows-unnoticed-in-typescript.md) | none | broken promise | fixed |
@@ -811,6 +819,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
+| [Imports side by side fail, as their one commit stops fitting](imports-side-by-side-fail-as-their-one-commit-stops-fitting.md) | none | broken promise | fixed |
 | [Each gateway fetches the key set every second, even when told to wait](key-polling-ignores-a-rate-limit.md) | issue 61 | broken promise | fixed |
 | [Keystrokes that require a lease are refused on a slow link](keystrokes-under-a-lease-are-refused-on-a-slow-link.md) | a tester | broken promise | open |
 | [Large blind commits over HTTP conflicted with each other](large-blind-http-commits-conflict.md) | none | broken promise | fixed |
@@ -856,6 +865,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`returning` let a number replace a decimal](returning-lets-a-number-replace-a-decimal.md) | a tester | broken promise | fixed |
 | [Scattered blind puts, and puts over hidden digits, took too many round trips](scattered-blind-puts-miss-their-deadline.md) | none | broken promise | fixed |
 | [Writers who have been served pass those who still wait](served-writers-pass-those-who-wait.md) | none | broken promise | fixed |
+| [With several groups, a tenant far below its tenth is refused](several-groups-refuse-a-tenant-far-below-its-tenth.md) | none | broken promise | partly fixed |
 | [Many short leases make a holder of 0.4.0 lose a long one](short-leases-make-an-old-holder-lose-a-long-one.md) | none | broken promise | fixed |
 | [A shortcut is left alone for seconds after an election](shortcuts-rest-after-an-election.md) | none | broken promise | fixed |
 | [Slow and distant writers run out of time](slow-writers-run-out-of-time.md) | K32 | broken promise | no bug |
