@@ -46,6 +46,8 @@ Much the same guard was undone before 0.5.0, when one stray attempt had 2,500 of
 
 Calls go at the same moments as before: only one that has another behind it is a link. So the plain attempts of ordinary calls stay plain. A cluster of version 11 gets one write at a time, since the old way could lose data.
 
+We had overlooked that a gateway [reorders a session's attempts](../../bugs/a-gateway-reorders-a-chain-so-a-backlog-fails-with-no-fault.md). It now holds a link until those that it names have left. One queue for all of a session's attempts would let a lost group, or a large commit, hold up calls that have nothing to do with it. Letting early links wait at the leader would need memory and a timeout there. Neither was built.
+
 A chain could also carry [moves after one anchor](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md) and [writes that read another entry](../../bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md). That has not been tried.
 
 ## What the rule costs

@@ -14,6 +14,7 @@ import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.objects.Write;
 import dev.hawser.kernel.values.SealNote;
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -41,8 +42,10 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
     private final int[] rows;
     private final int traitsOfAll;
     private final int heldBytes;
+    private final List<Guard.Follows> links;
 
-    private EncodedParts(Slice encoded, int[] rows, int traitsOfAll, int heldBytes) {
+    private EncodedParts(Slice encoded, int[] rows, int traitsOfAll, int heldBytes, List<Guard.Follows> links) {
+        this.links = links;
         this.encoded = encoded;
         this.rows = rows;
         this.traitsOfAll = traitsOfAll;
@@ -73,7 +76,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         }
         int items = (int) (itemsAllowed - in.itemsAllowed());
         return new EncodedParts(
-                in.keepSince(start), rows, traitsOfAll, Attempt.HELD_BYTES_PER_ITEM * items + walk.payloadBytes);
+                in.keepSince(start),
+                rows,
+                traitsOfAll,
+                Attempt.HELD_BYTES_PER_ITEM * items + walk.payloadBytes,
+                walk.links);
     }
 
     @Override
@@ -156,6 +163,11 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         return heldBytes;
     }
 
+    /** Returns the guards that make the attempt a link of a chain. Most have none. */
+    public List<Guard.Follows> links() {
+        return links;
+    }
+
     private int startOf(int part) {
         return rows[ROW_LENGTH * part + 2];
     }
@@ -171,6 +183,7 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
         private final ByteReader in;
         private int programs;
         int payloadBytes;
+        List<Guard.Follows> links = List.of();
 
         Walk(ByteReader in) {
             this.in = in;
@@ -209,7 +222,12 @@ public final class EncodedParts extends AbstractList<Part> implements EncodedLis
                     || kind == Guard.SAMPLED_TYPES
                     || kind == Guard.ONLY_KNOWN_FIELDS
                     || kind == Guard.FOLLOWS) {
-                payloadBytes += Guard.read(kind, in).payloadBytes();
+                Guard guard = Guard.read(kind, in);
+                payloadBytes += guard.payloadBytes();
+                if (guard instanceof Guard.Follows link) {
+                    links = links.isEmpty() ? new ArrayList<>() : links;
+                    links.add(link);
+                }
                 return;
             }
             key();

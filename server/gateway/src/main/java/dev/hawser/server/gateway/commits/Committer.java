@@ -20,6 +20,7 @@ public final class Committer {
     final BitSet groupsUsed = new BitSet();
 
     final LargeAttempts large;
+    final UnsentLinks links;
 
     /** Its attempts that wait for room in a window. */
     final Map<TxId, InFlight> heldBack = new HashMap<>();
@@ -35,7 +36,8 @@ public final class Committer {
     private long noRoomSinceMicros;
     private long letThroughAtMicros = Long.MIN_VALUE;
 
-    Committer(Caller caller, Budget.Account account, LargeAttempts large) {
+    Committer(Caller caller, Budget.Account account, LargeAttempts large, UnsentLinks links) {
+        this.links = links;
         this.large = large;
         this.caller = caller;
         this.account = account;

@@ -174,8 +174,13 @@ final class InFlight {
         return commonTime.isPresent() && vote instanceof Vote.Yes yes && yes.proposal() != commonTime.getAsLong();
     }
 
+    /** The links of a chain all take one way to the leader, on which none passes another. So they are not gathered, bundled or unhurried. */
+    boolean isLink() {
+        return !parts.links().isEmpty();
+    }
+
     boolean fitsABundle() {
-        return writes && !withdrawn && loads.length == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
+        return writes && !isLink() && !withdrawn && loads.length == 1 && bytes <= ToGroup.Bundle.MAX_ATTEMPT_BYTES;
     }
 
     /** Notes that its turn, if it had one, is known to have ended at the leader. */
@@ -360,6 +365,10 @@ final class InFlight {
             sentAtMicros = nowMicros;
             if (bundler != null) {
                 bundler.add(bookmarks.get(0), (ToGroup.Validate) message);
+            } else if (message instanceof ToGroup.Validate validate
+                    && validate.attempt().parts() instanceof EncodedParts parts
+                    && !parts.links().isEmpty()) {
+                routes.sendInOrder(group, ToGroup.Given.of(bookmarks, message));
             } else {
                 routes.send(group, ToGroup.Given.of(bookmarks, message));
             }

@@ -88,8 +88,13 @@ public final class Routes {
         if (hub.knowsGroup(group) && isPaced(group)) {
             sendUnhurried(group, message);
         } else {
-            paths.sendToLeader(courier, group, message);
+            sendInOrder(group, message);
         }
+    }
+
+    /** Sends a message that should not pass those that were sent in this way before it. */
+    public void sendInOrder(int group, Message message) {
+        paths.sendToLeader(courier, group, message);
     }
 
     public LeaseHolders leaseHolders() {
