@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderWaits {
     private static final long NEVER = Long.MAX_VALUE;
 
-    /** A fetch is waited for this much longer than a body, so that a failover refuses no call. */
+    /** Fetches and turns are waited for this much longer than a body, so that neither a failover nor a queue refuses a call. */
     private static final int FETCH_PATIENCE = 12;
 
     private final ClientTuning tuning;
@@ -119,8 +119,11 @@ final class OrderWaits {
 
         private boolean hasRun;
 
-        /** When later calls stop waiting for its first run. */
+        /** When later calls stop waiting for its present run. */
         private long slowAtMicros = NEVER;
+
+        /** When they stop waiting for its first whole run, whatever that waits for. */
+        private long lateAtMicros = NEVER;
 
         /** Leads through the earlier calls of its thread that may not have run. */
         private @Nullable Member before;
@@ -149,7 +152,9 @@ final class OrderWaits {
             } else if (run instanceof Run.Deferred) {
                 // Its first run is put off until there is room.
                 slowAtMicros = NEVER;
+                lateAtMicros = NEVER;
             } else {
+                slowAtMicros = NEVER;
                 Draft.Entry stoppedAt = entryThatStopped(run);
                 if (stoppedAt != null) {
                     place.onRunStoppedAt(new Name(stoppedAt.share(), stoppedAt.key()));
@@ -245,16 +250,25 @@ final class OrderWaits {
         void passSlowBodies(long nowMicros) {
             for (Member unrun = unrunBefore();
                     unrun != null
-                            && unrun.slowAtMicros == NEVER
+                            && unrun.lateAtMicros == NEVER
                             && !Objects.requireNonNull(unrun.call).awaitsRoom();
                     unrun = unrun.unrunBefore()) {
-                long patienceMicros = (unrun.call.isFetching() ? FETCH_PATIENCE : 1) * tuning.slowRunMicros();
-                unrun.slowAtMicros = nowMicros + patienceMicros - tuning.sweepMicros();
+                unrun.lateAtMicros = nowMicros + FETCH_PATIENCE * tuning.slowRunMicros() - tuning.sweepMicros();
+                unrun.timeRun(nowMicros);
             }
-            for (Member unrun = unrunBefore();
-                    unrun != null && unrun.slowAtMicros <= nowMicros;
-                    unrun = unrunBefore()) {
+            for (Member unrun = unrunBefore(); unrun != null; unrun = unrunBefore()) {
+                unrun.timeRun(nowMicros);
+                if (Math.min(unrun.slowAtMicros, unrun.lateAtMicros) > nowMicros) {
+                    return;
+                }
                 unrun.onWritesKnown();
+            }
+        }
+
+        private void timeRun(long nowMicros) {
+            Call timed = Objects.requireNonNull(call);
+            if (slowAtMicros == NEVER && !timed.awaitsFetchOrRivals() && !timed.awaitsRoom()) {
+                slowAtMicros = nowMicros + tuning.slowRunMicros() - tuning.sweepMicros();
             }
         }
 

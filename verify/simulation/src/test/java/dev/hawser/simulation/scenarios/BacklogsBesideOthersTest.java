@@ -1,0 +1,63 @@
+package dev.hawser.simulation.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.hawser.Outcome;
+import dev.hawser.Share;
+import dev.hawser.SharedMap;
+import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.SimulatedClient;
+import dev.hawser.simulation.world.Weather;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One thread's overlapping writes all commit, though the first must wait for other processes or other groups. */
+class BacklogsBesideOthersTest {
+    @Test
+    void aCallThatAwaitsItsTurnInAnUnopenedShareIsNotTakenForASlowBody() {
+        var story = new Scenario(3, 3, 1);
+        SimulatedClient stranger = story.cluster.newClient(0);
+        Share remote = story.await(stranger.findRemote("share0"));
+        var crowd = new Writers(story, 20, story.cluster.gateways());
+        story.cluster.network().setWeather(Weather.calm(10_000));
+        crowd.repeat("reschedule", (writer, tx) -> writer.rewrite(tx, "share0", "hot"));
+        story.passMillis(1_000);
+
+        for (int round = 0; round < 8; round++) {
+            var first = stranger.hawser().runAsync(tx -> {
+                remote.counter("hot").set(tx, remote.counter("hot").get(tx) + 1);
+                notesOf(remote).put(tx, "mine", 1);
+            });
+            var second = stranger.hawser().runAsync(tx -> notesOf(remote).put(tx, "mine", 2));
+
+            assertThat(story.await(first)).isInstanceOf(Outcome.Committed.class);
+            assertThat(story.await(second)).isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-backlog-of-puts-across-groups-takes-a-round-trip-each.md")
+    void aBacklogOfPutsAcrossGroupsTakesAFewRoundTrips() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient page = story.connect();
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(25));
+        story.passMillis(2_000);
+
+        var calls = IntStream.range(0, 100)
+                .mapToObj(number -> page.hawser().runAsync(tx -> {
+                    for (String share : List.of("share0", "share1")) {
+                        notesOf(page.share(share)).put(tx, "mine", number);
+                    }
+                }))
+                .toList();
+        story.passMillis(1_500);
+
+        assertThat(calls).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
+    }
+
+    private static SharedMap<String, Integer> notesOf(Share share) {
+        return share.map("notes", Integer.class);
+    }
+}
