@@ -558,6 +558,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
+| [An import beside others stalls for two minutes](an-import-beside-others-stalls-for-two-minutes.md) | none | hang | open, without a test |
 | [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | open |
 | [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
@@ -594,6 +595,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [Opening shares with one call each costs the square of their number in TypeScript](typescript-opens-cost-their-square.md) | a tester | hang | fixed |
 | [A backlog of inserts or moves in a list was refused](a-backlog-of-list-inserts-or-moves-is-refused.md) | a tester | broken promise | partly fixed |
+| [A backlog of puts across groups takes a round trip each](a-backlog-of-puts-across-groups-takes-a-round-trip-each.md) | two testers | broken promise | open |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
@@ -635,6 +637,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A full cluster stays full if it gets fewer new stores than it has replicas](a-full-cluster-needs-three-new-stores.md) | none | broken promise | open |
 | [A gateway says that it is ready while it refuses commits for lack of stores](a-gateway-is-ready-while-it-refuses-commits.md) | the simulation | broken promise | fixed |
 | [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
+| [A gateway reorders a chain, so a backlog fails with no fault](a-gateway-reorders-a-chain-so-a-backlog-fails-with-no-fault.md) | a tester | broken promise | fixed |
 | [A gateway that can accept no token counts as listening, so running holders lose their leases](a-gateway-without-keys-ends-leases.md) | none | broken promise | fixed |
 | [A distant holder's grant waits for a receipt](a-grant-waits-for-a-receipt.md) | none | broken promise | fixed |
 | [A list that gets appends could still not be read over HTTP](a-growing-list-still-cannot-be-read.md) | a tester | broken promise | fixed |
@@ -685,6 +688,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The answer to a probe waits twice in a late lane](a-pulse-waits-twice-in-a-late-lane.md) | none | broken promise | fixed |
 | [A leader put off a healthy gateway's feed until it had left the tail](a-put-off-feed-falls-off-the-tail.md) | the simulation | broken promise | fixed |
 | [A Python writer starves beside two other writers of one entry](a-python-writer-starves-on-a-hot-key.md) | issue 77 | broken promise | fixed |
+| [A quick call that waited for a hot key was refused as too slow](a-quick-call-that-waits-for-a-hot-key-is-refused-as-too-slow.md) | a tester | broken promise | fixed |
 | [A quiet cluster refuses the recent past after a merge](a-quiet-merged-cluster-refuses-the-recent-past.md) | none | broken promise | fixed |
 | [A quota's refusal over HTTP has no outcome](a-quotas-refusal-over-http-has-no-outcome.md) | a trial | broken promise | fixed |
 | [A TypeScript put under a new key misses a type that the first entry has just been given](a-racing-typescript-put-misses-the-first-entrys-type.md) | a review | broken promise | fixed |
