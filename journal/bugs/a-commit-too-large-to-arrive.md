@@ -8,7 +8,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Cause.** [Arriving messages](large-commits-overrun-a-small-heap.md) may take four times what one commit may. Beyond that the port closes the connection, before the gateway has read whose commit it is.
 
-**Fix.** A gateway tells its clients the limit in the `Welcome`, and again when it changes. Both clients refuse a larger commit themselves, with the gateway's reason and words, and hold back the repeats of one that the limit has fallen below.
+**Fix.** A gateway tells its clients the limit in the `Welcome`, and again when it changes. Both clients refuse a larger commit themselves, with the gateway's reason and words, and hold back the repeats of one that the limit has fallen below, [if it may have been applied](an-import-beside-others-stalls-for-two-minutes.md).
 The limit is rounded up to the next megabyte, so the gateway still judges what is near it. Letting a lone message of 40 MB in would have brought back the risk of running a small heap out of memory.
 
 **Cost.** The client's protocol has a new field and a new message. A commit that is on its way when the limit falls to under a quarter of it may still cost one connection, and is then unknown.

@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** If that commit is refused as `OVERLOADED`, it has certainly written nothing, and the import fills its new shares in small commits.
 
-**Cost.** A consumer gets such an import [in parts](a-consumer-gets-the-parts-of-an-import.md), like any that does not fit. It may [stall](an-import-beside-others-stalls-for-two-minutes.md) before that.
+**Cost.** A consumer gets such an import [in parts](a-consumer-gets-the-parts-of-an-import.md), like any that does not fit.
 
 **Test.** `ImporterTest.ifItsOneCommitNoLongerFitsItFillsTheNewSharesInSteps`.

@@ -17,6 +17,8 @@ const MAX_ATTEMPT_ITEMS = 250_000;
 const RESEND_MS = 2_000;
 /** Nearly every attempt is answered within this part of its time, and so never needs to name its deadline. */
 const QUIET_PART = 10;
+export const OVER_THE_LIMIT =
+  "the commit is too large for the memory that some server has left; split it, or raise the servers' 'memory'";
 export type Answer = Incoming<'committed' | 'denied' | 'refused'>;
 
 /** Gets one attempt answered, by sending the very same bytes again until it is. */
@@ -140,8 +142,13 @@ export class Delivery {
   #send(): void {
     if (this.answer || !this.calls.connection.isUp) return;
     // The limit may have fallen since the attempt was made.
-    this.#isDueAgain = this.isTooLargeNow;
+    this.#isDueAgain = this.isTooLargeNow && this.attempts.isOutcomeUnknown;
     if (this.#isDueAgain) return;
+    if (this.isTooLargeNow) {
+      const { id, number } = this.attempt;
+      this.answer = { kind: 'refused', id, attempt: number, problem: { code: 'overloaded', text: OVER_THE_LIMIT } };
+      return;
+    }
     this.#lastSentAt = new Moment();
     this.#hasToldTimeLeft = false;
     this.attempts.beforeSendingCopy();

@@ -528,6 +528,21 @@ class OutcomesTest extends ClientStory {
     }
 
     @Test
+    void oneThatWaitsForRoomIsRefusedOnceTheLimitFallsBelowIt() {
+        var call = rewriteSlot("!".repeat(1_000));
+        Attempt attempt = submitted();
+        gateway.send(new ToProcess.HoldBack());
+        gateway.send(new ToProcess.Refused(attempt.id(), 1, problem(Problem.Code.OVERLOADED)));
+        assertThat(call).isNotDone();
+
+        gateway.send(new ToProcess.CommitLimit(1_000));
+        loop.passMillis(500);
+
+        assertThat(gateway.takeAll(ToGateway.Submit.class)).isEmpty();
+        assertThat(done(call)).isInstanceOf(Outcome.Refused.class).asString().contains("too large for the memory");
+    }
+
+    @Test
     void theTypesThatABodyDeclaresGoWithItsAttempt() {
         var declaration = new Guard.FloatField(Key.of("slots"), "grams");
         Consumer<Transaction> body = tx -> {

@@ -134,11 +134,13 @@ final class Delivery {
     /** The first copy may have gone by a shortcut. Later ones go by the main session. */
     void resend() {
         calls.shortcuts.stopCarrying(call.id);
-        if (calls.isTooLargeNow(Objects.requireNonNull(submission))) {
-            // The limit has fallen since the first copy.
+        if (!calls.isTooLargeNow(Objects.requireNonNull(submission))) {
+            sendCopy(calls.loop.nowMicros());
+        } else if (attempts.isOutcomeUnknown()) {
+            // The limit has fallen since a copy that may yet be answered.
             resendSoon();
         } else {
-            sendCopy(calls.loop.nowMicros());
+            call.end(call.diagnosis.refused(ToProcess.CommitLimit.EXCEEDED));
         }
     }
 
