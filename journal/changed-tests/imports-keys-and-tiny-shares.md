@@ -14,4 +14,4 @@
 
 `ConfinedWriterTest` can now start its cluster with several groups, and `TappedImport` can refuse a transaction. The tests that they had run as before.
 
-`WithdrawnKeyTest` failed once as it waited for the withdrawal: the key went during a login, which is rightly refused with other words. That wait now takes either refusal. The assertions after it are unchanged.
+`WithdrawnKeyTest` failed once as it waited for the withdrawal: the key went during a login, which is rightly refused with other words. That wait now takes either refusal. The assertions after it are unchanged. A second reader agreed, since both texts are refusals.

@@ -104,3 +104,27 @@ In a second run all three stores lost 20 to 27%, and the header failed 2,640 cal
 ### The question
 
 What are the figures of the build as it stands, in three runs of five minutes, with a frozen leader, a rolling restart and a slow spell?
+
+### The answer
+
+**On fair hosts no fault failed a call, and the entries are now the slowest class.** These are single runs of `adbc3a1bf`, after 45 s of warm-up. The prototype had a handoff of 3.9 ms before them, and a p99 of 42 ms for the header. The visit cost 45 core-hours.
+
+| Times in ms | A frozen leader, 45 s | A rolling restart, 75 s | All three stores have a quarter of their time for 4 s |
+|---|---|---|---|
+| Failed calls | 0 | 0 | 0 |
+| Thousands of ordinary commits in the next seconds, of 58 | 26, 72, 76, 57 | 53 at the least | 92, over 100, 84, 61 |
+| Ordinary calls and entries are normal after | 3 s | | 4 s |
+| The header is | 14 s | 22 s after the second change of leader | 14 s |
+| The header's p99 over the run | 1,974 | 4,817 | 5,734 |
+| Mean handoff; idle floor | 7.6; 4.6 | 9.0; 5.0 | 9.0; 5.2 |
+
+In the calm seconds of the first run, the header's p99 was mostly 42 to 70 ms, the ordinary calls' 59 to 93, and the entries' 83 to 180. Seven seconds after the slow spell, about 2% of the calls stood still for up to 4 s, which we did not trace.
+
+**The savings in packets have made an attempt slower.** An ordinary call is confirmed after 20 ms, where 0.6.0's best run took 13. One edit in a hundred meets four or five rivals in its neighbourhood, each an attempt apart, so its p99 is a multiple of that time. Writers of hot keys were then exempted from the client's naps.
+A fourth run switched [five ways to shorten an attempt](real-machines/the-entries-window.patch), but the hosts of two stores then withheld 36 and 41%. It failed 9,819 calls, and its errors were 40% and more. It showed only that the client's naps save the drivers 12 ± 4% and the gateways 10 ± 3%. The trial should be repeated.
+
+## The seventh visit
+
+### The question
+
+The sixth visit's hosts had turned bad before its long runs. What are the figures over five minutes, on fresh machines?
