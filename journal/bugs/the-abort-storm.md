@@ -21,6 +21,6 @@ Reports: K23. Harm: broken promise. State: partly fixed.
 
 **The second fix.** [A turn now costs no more when it has waited](../decisions/store/a-turn-that-has-waited.md). The leader names the keys that have queues, so a queued edit takes one request and one attempt. In the simulation a leader that is four fifths busy works off a slow spell, and the whole berth keeps its rate under a leader with an eighth of its time.
 
-**What is left.** It is no longer a state that keeps itself, but a limit. A hot object needs a handoff of under 10 ms, and the entries a turn of under 53. On bad hosts the header missed that in every run, and on very bad ones the entries did too. The page stays open until real machines fail no call where the prototype fails none.
+**What is left.** It is no longer a state that keeps itself, but a limit. A hot object needs a handoff of under 10 ms, and the entries a turn of under 53. On bad hosts the header missed that in every run, and on very bad ones the entries did too. On fair hosts, three runs with faults failed no call. On bad ones, [runs of five minutes](../runs/0.7.0/real-machines.md#the-seventh-visit) failed tens of thousands, ordinary ones among them. The page stays open until real machines fail no call where the prototype fails none.
 
 **Test.** `AbortStormTest` shows the storm in the simulation, and its end. Its story in which the header must keep its rate while the entries drain is expected to fail. `hawser bench peak --fault stutter-spell` starts a queue on real processes.
