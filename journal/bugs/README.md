@@ -558,7 +558,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A group that was added amid faults stays stopped, with all its replicas up](an-added-group-stays-stopped.md) | none | hang | fixed |
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
-| [An import beside others stalls for two minutes](an-import-beside-others-stalls-for-two-minutes.md) | none | hang | open, without a test |
+| [An import beside others stalls for two minutes](an-import-beside-others-stalls-for-two-minutes.md) | none | hang | fixed |
 | [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | open |
 | [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
