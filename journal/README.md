@@ -316,6 +316,7 @@ The build, and the code as a whole.
 |---|---|
 | [first-trials](runs/0.7.0/first-trials.md) | What did the testers of 0.6.0 and of the first fixes find, and which leads are left? |
 | [real-machines](runs/0.7.0/real-machines.md) | Where does the time go on 43 machines, before and after the work on the storm? |
+| [second-trials](runs/0.7.0/second-trials.md) | What held in the trials of the next fixes and of the work on speed, and which leads are left? |
 
 ### 0.6.0
 

@@ -715,6 +715,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [While a once-restored cluster is upgraded, no consumer and no continuous backup can be begun](a-restored-cluster-makes-no-consumer-during-its-upgrade.md) | issue 78 | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A rollback to an older release's chart can stop a ready server while another is down](a-rollback-to-the-last-release-skips-the-charts-check.md) | issue 78 | broken promise | open, without a test |
+| [A few overlapping writes were refused as too slow in a rolling upgrade](a-rolling-upgrade-refuses-a-few-overlapping-writes.md) | two testers | broken promise | open, without a test |
 | [A running import lapses after its server restarts](a-running-import-lapses-after-its-server-restarts.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
 | [A seed of the simulation depended on the seeds before it](a-seed-depends-on-the-seeds-before-it.md) | K30, K32 | broken promise | fixed |
