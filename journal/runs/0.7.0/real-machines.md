@@ -128,3 +128,35 @@ A fourth run switched [five ways to shorten an attempt](real-machines/the-entrie
 ### The question
 
 The sixth visit's hosts had turned bad before its long runs. What are the figures over five minutes, on fresh machines?
+
+### The answer
+
+**These hosts were bad from the start, and the number is missed.** [performance.md](../../../docs/performance.md#many-machines) has the runs of `38fdb2013`. The prototype's run broke off, as on the other bad hosts. No run had a violation, and the visit cost about 68 core-hours.
+
+### Where the time goes now
+
+This is the first of those runs. The limits are counted as in the first visit, from the idle floor of 12.9 ms.
+
+| Until confirmed and visible, ms | The limit | Typical | The slowest 1% |
+|---|---|---|---|
+| An ordinary call | 17, and 37 at p99 | 40 | 223 |
+| An entry | | 55 | 1,384 |
+| The header's handoff | 9.7 | 9.4 | 45 |
+
+| Machine | Computing | Kernel | Awaiting the disk | Withheld | Idle | Threads' cores: running + awaiting a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| Store 2, which led longest | 20% | 24% | 3% | 12% | 39% | store 0.44 + 0.15, objects 0.30 + 0.07, lane 0.18 + 0.11, history 0.15 + 0.05, sockets 0.12 + 0.11 |
+| The others | 13%, 15% | 20% | 4% | 20%, 22% | 42%, 39% | store 0.29 and 0.28, objects 0.24 and 0.28 |
+| The median gateway | 14% | 21% | 0% | 11% | 48% | lane 0.31 + 0.07 |
+| The median driver | 19% | 17% | 0% | 9% | 52% | client 0.55 + 0.18, folder 0.10 + 0.05 |
+
+Half of the drivers had a confirmed p50 of 25 ms, 90% had 39, and the last 40. Their visible p99s were 225, 684 and 2,916. The slowest driver's host withheld only 2%, so it waited for others, and we did not trace for whom.
+**No machine was busy, and the header waited for its chain of hops.** The entries queued in bad spells and drained after each, so the storm no longer keeps itself. The lead moved about once a minute.
+
+## What stands in the way
+
+1. **The header needs a handoff well under 10 ms, and ours is twice the prototype's on fair hosts.** A handoff wakes about ten threads on three machines, and each waking may wait for a host. With a tenth of the stores' time withheld it takes 12 ms. Fewer packets, priorities, polling and several holders at once did not shorten it. What is left is to wake fewer threads: the group's thread could serve the shortcuts itself, and followers could count each other's disks. Only a handoff of two hops, with the attempt sent to all replicas, would change its kind.
+2. **The entries' p99 is about five attempts long,** and an attempt takes 20 ms where the prototype's takes 10. Gathering and naps make up much of the difference, and they are what saves the cores.
+3. **The header has a quarter of slack at best,** so a second that is lost takes four to make up.
+4. **On bad hosts ordinary calls are still refused,** 11,547 and 35,119 in the first two runs. We have not told how many of those the new [cut of growing queues](../../decisions/client/cutting-a-growing-queue.md) adds.
+5. Gateways and clients have flat profiles, with a third or more of their time in the kernel and in TLS.
