@@ -158,5 +158,5 @@ Half of the drivers had a confirmed p50 of 25 ms, 90% had 39, and the last 40. T
 1. **The header needs a handoff well under 10 ms, and ours is twice the prototype's on fair hosts.** A handoff wakes about ten threads on three machines, and each waking may wait for a host. With a tenth of the stores' time withheld it takes 12 ms. Fewer packets, priorities, polling and several holders at once did not shorten it. What is left is to wake fewer threads: the group's thread could serve the shortcuts itself, and followers could count each other's disks. Only a handoff of two hops, with the attempt sent to all replicas, would change its kind.
 2. **The entries' p99 is about five attempts long,** and an attempt takes 20 ms where the prototype's takes 10. Gathering and naps make up much of the difference, and they are what saves the cores.
 3. **The header has a quarter of slack at best,** so a second that is lost takes four to make up.
-4. **On bad hosts ordinary calls are still refused,** 11,547 and 35,119 in the first two runs. We have not told how many of those the new [cut of growing queues](../../decisions/client/cutting-a-growing-queue.md) adds.
+4. **On bad hosts ordinary calls are still refused,** 11,547, 35,119 and 3,485 in the three runs. We have not told how many of those the new [cut of growing queues](../../decisions/client/cutting-a-growing-queue.md) adds.
 5. Gateways and clients have flat profiles, with a third or more of their time in the kernel and in TLS.
