@@ -1,19 +1,30 @@
 # A clock that was set back spreads a withdrawn key to other gateways
 
-Reports: none. Harm: security. State: partly fixed.
+Reports: none. Harm: security. State: fixed.
 
 **Found by** a tester of the first fixes of 0.7.0.
 
-**For users.** If a gateway was down while a key was withdrawn, and starts during an outage of the `jwks-url` with a clock that was set back by less than the age of its saved keys, the key can count again at all gateways until the provider is back. Delete `fetched-token-keys` from its folder before such a start.
-
 **How it showed.** A gateway was down while a key was withdrawn. It started while the provider failed, with its clock two minutes back. A token of that key then committed at all gateways.
 
-**Cause.** [Keys travel with their age](a-withdrawn-key-counts-at-a-gateway-that-was-down.md), but each gateway took that from its wall clock. Keys that seemed saved in the future had the age 0, and beat all others.
+**Cause.** [Keys travel with their age](a-withdrawn-key-counts-at-a-gateway-that-was-down.md), and only the wall clock tells how long a gateway was down. A first fix refused keys that seemed saved in the future, which missed every smaller step back.
 
-**Fix.** A running gateway measures ages on the monotonic clock. Saved keys with a time in the future do not count, so the gateway waits for the provider or another gateway.
+**Fix.** The age of saved keys no longer says which of two sets is newer. `KeyReading` decides in this order:
 
-**What is left.** Only the wall clock tells how long a gateway was down, and a smaller step back cannot be seen. Letting saved keys lose to those of any running gateway would bring a key back with right clocks, if the running one was cut off and the restarted one had seen the withdrawal. Counting only the keys that both sets have would refuse the new key. A whole fix has gateways save and exchange the keys that they have seen withdrawn.
+1. Ages that were measured on monotonic clocks.
+2. Withdrawals. Each set is saved and sent with the digests of the keys that earlier sets had and it lacks. A set that has such a key is the older one.
+3. If neither proves anything, saved keys replace only those whose hour is over.
 
-**Cost.** A lone gateway that starts with its clock set back serves no token until the provider answers.
+The wall clock still ends the hour of saved keys, as nothing else can.
 
-**Test.** `JwtAuthenticatorTest.keysThatSeemSavedInTheFutureAreNotPassedOnAndLoseToAnyOthers`. `soDoThoseThatOnlySeemYoungerThanTheyAre` is expected to fail. No test sets the clock of a running gateway.
+| Option | Verdict |
+|---|---|
+| Saved keys always lose | It revives a key if the running gateway was cut off, and the restarted one had seen the withdrawal |
+| Only the keys that both sets have | One stale gateway would make all refuse the new key |
+| A list of earlier sets, which also orders additions | A set can return, when a key is added and withdrawn. The list would then revive that key |
+| **Withdrawn keys** | Chosen. At worst, a key that the provider has published again waits until that is back |
+
+A gateway can tell only of a withdrawal if it, or one that it has asked, once had the key. If all those are down, and the others have restarted since their last fetch, a stale gateway keeps its own saved keys. It passes them to no gateway that has keys in use.
+
+**Cost.** The saved key set has one more member, with at most 256 digests, which 0.6.0 passes over. A gateway hashes its keys once a second, off the way of requests. If all gateways restart during an outage, one that has missed a mere addition does not learn it from the others. A lone gateway that starts with its clock before its last fetch serves no token until the provider answers.
+
+**Test.** `JwtAuthenticatorTest.soDoThoseThatOnlySeemYoungerThanTheyAre` and `aWithdrawalOutlastsARestartAndBeatsKeysThatSeemYounger`, and the generated `KeyReadingTest`. All three failed when sets were compared by their ages alone.

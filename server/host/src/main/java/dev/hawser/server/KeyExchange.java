@@ -68,15 +68,15 @@ final class KeyExchange {
         courier.send(
                 Mailbox.ofServer(from),
                 own == null
-                        ? new ToServer.Keys(ask.atMicros(), "", "", 0)
-                        : new ToServer.Keys(ask.atMicros(), own.source(), own.keys(), own.ageMicros()));
+                        ? new ToServer.Keys(ask.atMicros(), "", "", 0, false)
+                        : new ToServer.Keys(ask.atMicros(), own.source(), own.keys(), own.ageMicros(), own.isSaved()));
     }
 
     /** The whole round trip is added to their age, so that keys never grow younger by being passed round. */
     void onKeys(int from, ToServer.Keys answer) {
         long tripMicros = control.loop().nowMicros() - answer.askedAtMicros();
         if (keys != null && tripMicros >= 0) {
-            keys.offer(new SharedKeys.Fetched(answer.source(), answer.keys(), answer.ageMicros() + tripMicros));
+            keys.offer(new SharedKeys.Fetched(answer.source(), answer.keys(), answer.ageMicros() + tripMicros, answer.isSaved()));
             heard.add(from);
         }
     }

@@ -9,8 +9,9 @@ public interface SharedKeys {
      *
      * @param source the address that it came from
      * @param ageMicros how long ago that was
+     * @param isSaved whether it was saved before a gateway's start, so that its age rests on a wall clock
      */
-    record Fetched(String source, String keys, long ageMicros) {}
+    record Fetched(String source, String keys, long ageMicros, boolean isSaved) {}
 
     /** Tells whether its own fetches fail, or none has succeeded yet. */
     boolean lacksNews();

@@ -34,7 +34,7 @@ final class FetchedKeys implements TokenKeys.Source {
 
     private final URL address;
 
-    /** It has three lines: the address, the time of the fetch, and the public keys. */
+    /** It has three lines: the address, the time of the fetch, and the keys as {@link KeyReading#text} gives them. */
     private final Path saved;
 
     private final BooleanSupplier maySave;
@@ -102,14 +102,15 @@ final class FetchedKeys implements TokenKeys.Source {
         }
     }
 
-    /** Passes on the saved keys, if they are of this address. If the clock is now before their fetch, they may have any age, and do not count. */
+    /** Passes on the saved keys, if they are of this address. If the clock is now before their fetch, they may have any age, and only their withdrawals count. */
     void recall(Taker taker) {
         try {
             List<String> lines = Files.exists(saved) ? Files.readAllLines(saved) : List.of();
             if (lines.size() == 3 && lines.get(0).equals(address.toString())) {
                 Instant fetchedAt = Instant.parse(lines.get(1));
                 if (fetchedAt.isAfter(Instant.now())) {
-                    throw new IOException("the clock has been set back since " + fetchedAt);
+                    LOG.warn("The saved keys in {} cannot be used, as the clock has been set back since {}", saved, fetchedAt);
+                    fetchedAt = Instant.EPOCH;
                 }
                 taker.take(lines.get(2), fetchedAt);
             }

@@ -45,9 +45,6 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
     private static final Problem WITHDRAWN =
             new Problem(Problem.Code.UNAUTHENTICATED, "the key that signed the token has been withdrawn");
 
-    /** The time is that of {@link #now}. */
-    private record Reading(KeySet keys, Instant at) {}
-
     /** Where the keys come from. Reading may block. */
     interface Source {
         String read() throws IOException;
@@ -70,7 +67,9 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
     private final Source source;
 
     private volatile CompletableFuture<Void> nextRefresh = firstRefresh;
-    private final AtomicReference<Reading> latest = new AtomicReference<>(new Reading(KeySet.EMPTY, Instant.EPOCH));
+
+    /** Its times are those of {@link #now}. */
+    private final AtomicReference<KeyReading> latest = new AtomicReference<>(KeyReading.NONE);
 
     /** When it last read the source itself. The keys may be newer, from another gateway. */
     private volatile Instant ownReadAt = Instant.EPOCH;
@@ -92,7 +91,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
             } else {
                 var fetched = new FetchedKeys(location, dataFolder, maySave);
                 source = fetched;
-                fetched.recall((text, at) -> latest.set(new Reading(parse(text), at)));
+                fetched.recall((text, at) -> latest.set(readingOf(text, true, at)));
             }
         } catch (IOException | IllegalArgumentException wrong) {
             throw StartupException.ofSurroundings(
@@ -147,20 +146,20 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         }
         return isOlder(ownReadAt, PATIENCE) && firstRefresh.isDone()
                 ? "it goes on with its last keys for tokens until %s, as it cannot renew them from %s%s"
-                        .formatted(onWallClock(reading().at.plus(outage)), location, cause)
+                        .formatted(onWallClock(reading().at().plus(outage)), location, cause)
                 : "";
     }
 
-    private Reading reading() {
+    private KeyReading reading() {
         return Objects.requireNonNull(latest.get());
     }
 
     private KeySet keys() {
-        return reading().keys;
+        return reading().keys();
     }
 
     private boolean areUsable() {
-        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(reading().at, outage);
+        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(reading().at(), outage);
     }
 
     private boolean isOlder(Instant time, Duration age) {
@@ -188,19 +187,19 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
 
     @Override
     public @Nullable Fetched latest() {
-        Reading own = reading();
-        return own.at.equals(Instant.EPOCH)
+        KeyReading own = reading();
+        return own.isNone()
                 ? null
                 : new Fetched(
-                        location.toString(), own.keys.text(), Math.max(0, ChronoUnit.MICROS.between(own.at, now())));
+                        location.toString(), own.text(), Math.max(0, ChronoUnit.MICROS.between(own.at(), now())), own.isSaved());
     }
 
     @Override
     public void offer(Fetched other) {
         if (other.source().equals(location.toString())) {
             try {
-                var offered = new Reading(parse(other.keys()), now().minus(other.ageMicros(), ChronoUnit.MICROS));
-                latest.updateAndGet(own -> offered.at.isAfter(own.at) ? offered : own);
+                KeyReading offered = readingOf(other.keys(), other.isSaved(), now().minus(other.ageMicros(), ChronoUnit.MICROS));
+                latest.updateAndGet(own -> own.orNewer(offered, now().minus(outage)));
             } catch (IOException unusable) {
                 LOG.debug("Another gateway's keys cannot be used", unusable);
             }
@@ -228,21 +227,29 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
                 LOG.warn(
                         "Cannot use {}, so its earlier keys count until {}: {}",
                         location,
-                        onWallClock(reading().at.plus(outage)),
+                        onWallClock(reading().at().plus(outage)),
                         failed.toString());
             }
             failure = failed.toString();
         }
-        Reading present = reading();
-        if (!present.at.equals(Instant.EPOCH)) {
-            source.keep(present.keys.text(), onWallClock(present.at));
+        KeyReading present = reading();
+        if (!isFile && !present.isNone()) {
+            source.keep(present.text(), onWallClock(present.at()));
         }
     }
 
     private void take(String text) throws IOException {
-        var read = new Reading(parse(text), now());
-        latest.set(read);
-        ownReadAt = read.at;
+        KeyReading read = KeyReading.measured(parse(text), List.of(), now());
+        latest.updateAndGet(read::after);
+        ownReadAt = read.at();
+    }
+
+    private KeyReading readingOf(String text, boolean isSaved, Instant at) throws IOException {
+        try {
+            return new KeyReading(parse(text), KeyReading.withdrawnIn(text), isSaved, at, isSaved ? now() : at);
+        } catch (ParseException wrong) {
+            throw new IOException(wrong.getMessage(), wrong);
+        }
     }
 
     private KeySet parse(String text) throws IOException {

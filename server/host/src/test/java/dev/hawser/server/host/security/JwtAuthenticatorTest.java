@@ -59,7 +59,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class JwtAuthenticatorTest {
@@ -350,9 +349,9 @@ class JwtAuthenticatorTest {
 
         // Another gateway's keys count if they are from the same address, and newer.
         String older = new JWKSet(key).toString();
-        shared.offer(new SharedKeys.Fetched(address.toString(), new JWKSet(next).toString(), 600_000_000));
-        shared.offer(new SharedKeys.Fetched(address.toString(), older, 1_200_000_000));
-        shared.offer(new SharedKeys.Fetched(address.resolve("other").toString(), older, 0));
+        shared.offer(new SharedKeys.Fetched(address.toString(), new JWKSet(next).toString(), 600_000_000, false));
+        shared.offer(new SharedKeys.Fetched(address.toString(), older, 1_200_000_000, false));
+        shared.offer(new SharedKeys.Fetched(address.resolve("other").toString(), older, 0, false));
         assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
         assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
     }
@@ -461,9 +460,31 @@ class JwtAuthenticatorTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md")
     void soDoThoseThatOnlySeemYoungerThanTheyAre() throws Exception {
         assertThatAWithdrawalHoldsWithKeysSavedAt(Instant.now());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWithdrawalOutlastsARestartAndBeatsKeysThatSeemYounger(boolean areSaved) throws Exception {
+        ECKey next = newKey();
+        URI address;
+        try (var provider = new StandInProvider(key.toPublicJWK())) {
+            address = provider.address();
+            restartWith(address);
+            assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+            provider.publish(next.toPublicJWK());
+            assertThat(provider.isFetched()).isTrue();
+        }
+        restartWith(address);
+        SharedKeys shared = Objects.requireNonNull(authenticator.sharedKeys());
+
+        shared.offer(new SharedKeys.Fetched(
+                address.toString(), new JWKSet(key).toString(), areSaved ? 0 : 600_000_000, areSaved));
+        shared.onOthersHeard();
+
+        assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+        assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
     }
 
     /** The key was withdrawn after it was saved, and another gateway saw that ten minutes ago. */
@@ -480,12 +501,21 @@ class JwtAuthenticatorTest {
             SharedKeys.Fetched passedOn = shared.latest();
             ECKey next = newKey();
 
-            shared.offer(new SharedKeys.Fetched(address, new JWKSet(next).toString(), 600_000_000));
+            shared.offer(new SharedKeys.Fetched(address, new JWKSet(next).toString(), 600_000_000, false));
             shared.onOthersHeard();
 
             assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
             assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
-            assertThat(passedOn == null || passedOn.ageMicros() > 600_000_000).isTrue();
+
+            dataFolder = Files.createDirectory(dataFolder.resolve("other"));
+            restartWith(URI.create(address));
+            SharedKeys other = Objects.requireNonNull(authenticator.sharedKeys());
+            other.offer(new SharedKeys.Fetched(address, new JWKSet(next).toString(), 600_000_000, false));
+            other.offer(Objects.requireNonNull(passedOn));
+            other.onOthersHeard();
+
+            assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+            assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
         } finally {
             http.stop(0);
         }
