@@ -38,6 +38,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -55,6 +56,7 @@ record Archive(Hawser hawser, String name, Path folder) {
     private static final int MOST_NAME_CHARS = 200;
 
     private static final int DIGEST_BYTES = 8;
+    private static final String ENDING = "(\\p{XDigit}{" + 2 * DIGEST_BYTES + "})(@\\d+)?\\.jsonl";
 
     /** A seal cannot be taken back, so it first sees whether the share can be exported and read back, and whether the disk has room. */
     void rehearse(int id) throws IOException {
@@ -121,13 +123,19 @@ record Archive(Hawser hawser, String name, Path folder) {
 
     /** Returns the archives of all shares that have had the name. */
     List<Path> files() throws IOException {
-        Pattern own = Pattern.compile(Pattern.quote(stem()) + "\\p{XDigit}{" + 2 * DIGEST_BYTES + "}(@\\d+)?\\.jsonl");
+        Pattern own = Pattern.compile(Pattern.quote(stem()) + ENDING);
         try (Stream<Path> files = Files.list(folder)) {
             return files.filter(file ->
                             own.matcher(String.valueOf(file.getFileName())).matches())
                     .sorted()
                     .toList();
         }
+    }
+
+    /** Tells whether the file still has the contents that its name was made from. */
+    static boolean isUnchanged(Path file) throws IOException {
+        Matcher named = Pattern.compile(".*\\." + ENDING).matcher(String.valueOf(file.getFileName()));
+        return named.matches() && named.group(1).equals(digestOf(file));
     }
 
     /** The files of release 0.6.0 have no id. */

@@ -15,6 +15,11 @@ final class CopiedJson extends Reader {
         this.in = in;
     }
 
+    /** Returns the same JSON without pairs of backslashes, so that it cannot be taken for what COPY has written. */
+    static String withOneReading(String json) {
+        return json.replace("\\\\", "\\u005c");
+    }
+
     /** Refuses a file that is JSON both as it stands and as COPY would have written it, with other texts. */
     static void requireOneReading(TextFile file) throws IOException {
         long line = firstLineIfAllBackslashesArePairs(file);

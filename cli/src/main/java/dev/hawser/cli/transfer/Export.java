@@ -84,7 +84,7 @@ final class Export {
 
     private void printLines() {
         lines.parallelStream()
-                .map(Supplier::get)
+                .map(line -> CopiedJson.withOneReading(line.get()))
                 .toList()
                 .forEach(line -> out.append(line).append('\n'));
         lines.clear();

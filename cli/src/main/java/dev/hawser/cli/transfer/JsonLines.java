@@ -15,15 +15,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A file with one JSON object on each line, as an export has. */
 record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements EntrySource {
-    /** An export names each entry's kind, in this place. */
-    private static final Pattern OF_AN_EXPORT =
-            Pattern.compile("^\\{\"share\":\"[^\"]*\",(\"collection\":\"[^\"]*\",)?\"kind\":\"");
-
     static final ObjectReader JSON = new JsonMapper(JsonFactory.builder()
                     .streamReadConstraints(StreamReadConstraints.builder()
                             .maxNameLength(Fields.MAX_OBJECT_BYTES)
@@ -38,18 +33,12 @@ record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements En
         this(file, null);
     }
 
-    /** Refuses lines whose backslashes PostgreSQL's COPY may have doubled, unless the escapes are named or an export has written them. */
+    /** Refuses lines whose backslashes PostgreSQL's COPY may have doubled, unless the escapes are named or the file is an archive. */
     static JsonLines checked(TextFile file, Dialect.@Nullable Escapes escapes) throws IOException {
-        if (escapes == null && !isAnExport(file)) {
+        if (escapes == null && !Archive.isUnchanged(file.path())) {
             CopiedJson.requireOneReading(file);
         }
         return new JsonLines(file, escapes);
-    }
-
-    private static boolean isAnExport(TextFile file) throws IOException {
-        try (BufferedReader in = file.open()) {
-            return in.lines().anyMatch(OF_AN_EXPORT.asPredicate());
-        }
     }
 
     @Override

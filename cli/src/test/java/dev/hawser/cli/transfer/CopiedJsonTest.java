@@ -57,6 +57,8 @@ class CopiedJsonTest {
                         .hasMessageMatching(isCopied ? ".*(--escapes|not JSON).*" : ".*--escapes.*");
                 refused += isCopied ? 0 : 1;
             }
+            Files.writeString(file.path(), CopiedJson.withOneReading(json.toString()));
+            assertThat(read(file)).as("%s as an export writes it", json).isEqualTo(texts);
         }
         assertThat(refused).isLessThan(files / 20);
     }
