@@ -69,7 +69,8 @@ class CopiedLinesTest {
         Path misnamed = Files.copy(file, file.resolveSibling("archived." + "0".repeat(16) + ".jsonl"));
         Path archive = Files.copy(file, file.resolveSibling("archived." + digest + ".jsonl"));
 
-        assertThat(Ran.hawser("import", "-c", CLUSTER.addresses(), misnamed).failed()).contains("--escapes");
+        assertThat(Ran.hawser("import", "-c", CLUSTER.addresses(), misnamed).failed())
+                .contains("--escapes");
         Ran.hawser("import", "-c", CLUSTER.addresses(), archive).succeeded();
 
         assertThat(exported("archived")).contains(AS_EXPORTED);

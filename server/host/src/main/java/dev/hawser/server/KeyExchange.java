@@ -76,7 +76,8 @@ final class KeyExchange {
     void onKeys(int from, ToServer.Keys answer) {
         long tripMicros = control.loop().nowMicros() - answer.askedAtMicros();
         if (keys != null && tripMicros >= 0) {
-            keys.offer(new SharedKeys.Fetched(answer.source(), answer.keys(), answer.ageMicros() + tripMicros, answer.isSaved()));
+            keys.offer(new SharedKeys.Fetched(
+                    answer.source(), answer.keys(), answer.ageMicros() + tripMicros, answer.isSaved()));
             heard.add(from);
         }
     }

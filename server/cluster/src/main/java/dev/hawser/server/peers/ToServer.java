@@ -263,7 +263,8 @@ public sealed interface ToServer extends Message {
 
     /** Answers {@code AskKeys}. The source is empty if the sender has fetched none. The age of saved keys rests on a wall clock. */
     @Kind(193)
-    record Keys(@Fixed long askedAtMicros, String source, String keys, long ageMicros, boolean isSaved) implements ToServer {}
+    record Keys(@Fixed long askedAtMicros, String source, String keys, long ageMicros, boolean isSaved)
+            implements ToServer {}
 
     /** Asks a gateway which shares its processes have open together, as the sender may soon split a group. */
     @Kind(230)

@@ -109,7 +109,10 @@ final class FetchedKeys implements TokenKeys.Source {
             if (lines.size() == 3 && lines.get(0).equals(address.toString())) {
                 Instant fetchedAt = Instant.parse(lines.get(1));
                 if (fetchedAt.isAfter(Instant.now())) {
-                    LOG.warn("The saved keys in {} cannot be used, as the clock has been set back since {}", saved, fetchedAt);
+                    LOG.warn(
+                            "The saved keys in {} cannot be used, as the clock has been set back since {}",
+                            saved,
+                            fetchedAt);
                     fetchedAt = Instant.EPOCH;
                 }
                 taker.take(lines.get(2), fetchedAt);

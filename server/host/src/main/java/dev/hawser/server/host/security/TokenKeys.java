@@ -159,7 +159,8 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
     }
 
     private boolean areUsable() {
-        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH)) && !isOlder(reading().at(), outage);
+        return (hasHeardOthers || !ownReadAt.equals(Instant.EPOCH))
+                && !isOlder(reading().at(), outage);
     }
 
     private boolean isOlder(Instant time, Duration age) {
@@ -191,14 +192,18 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         return own.isNone()
                 ? null
                 : new Fetched(
-                        location.toString(), own.text(), Math.max(0, ChronoUnit.MICROS.between(own.at(), now())), own.isSaved());
+                        location.toString(),
+                        own.text(),
+                        Math.max(0, ChronoUnit.MICROS.between(own.at(), now())),
+                        own.isSaved());
     }
 
     @Override
     public void offer(Fetched other) {
         if (other.source().equals(location.toString())) {
             try {
-                KeyReading offered = readingOf(other.keys(), other.isSaved(), now().minus(other.ageMicros(), ChronoUnit.MICROS));
+                KeyReading offered =
+                        readingOf(other.keys(), other.isSaved(), now().minus(other.ageMicros(), ChronoUnit.MICROS));
                 latest.updateAndGet(own -> own.orNewer(offered, now().minus(outage)));
             } catch (IOException unusable) {
                 LOG.debug("Another gateway's keys cannot be used", unusable);
