@@ -359,7 +359,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`changes --from` gives the parts of an unfinished import, and the cluster never takes them back](changes-from-a-folder-gives-a-discarded-import-that-is-never-taken-back.md) | none | wrong answer | fixed |
 | [After a full disk, `hawser changes` glues a commit to half a line, and acknowledges it](changes-glues-a-commit-to-half-a-line.md) | none | wrong answer | fixed |
 | [Cluster time goes back after a blackout](cluster-time-goes-back-after-a-blackout.md) | B2 | wrong answer | fixed |
-| [JSON from COPY in the form of an export's lines keeps doubled backslashes](copied-json-in-the-form-of-lines-keeps-doubled-backslashes.md) | none | wrong answer | partly fixed |
+| [JSON from COPY in the form of an export's lines keeps doubled backslashes](copied-json-in-the-form-of-lines-keeps-doubled-backslashes.md) | none | wrong answer | fixed |
 | [`create` returns a share that is known to be deleted, in TypeScript](create-gives-a-dead-share-in-typescript.md) | K11 | wrong answer | fixed |
 | [`create` returns a share that the process knows to be deleted](create-gives-a-deleted-share.md) | K11 | wrong answer | fixed |
 | [A decimal mark turns a map's text into numbers](decimal-mark-turns-a-maps-text-into-numbers.md) | none | wrong answer | fixed |
@@ -419,7 +419,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
 | [A stranger halts a server with a certificate inside a token](a-certificate-in-a-token-halts-a-server.md) | X2 | security | fixed |
-| [A clock that was set back spreads a withdrawn key to other gateways](a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md) | none | security | partly fixed |
+| [A clock that was set back spreads a withdrawn key to other gateways](a-clock-set-back-spreads-a-withdrawn-key-to-other-gateways.md) | none | security | fixed |
 | [Without a locale, `revoke --subject jörg` succeeds and revokes nobody](a-command-without-a-locale-garbles-names.md) | none | security | fixed |
 | [A gateway that is cut off together with a data group serves a revoked token](a-cut-off-gateway-serves-a-revoked-token.md) | K15 | security | partly fixed |
 | [A page of another site can create consumers on an unsecured gateway](a-foreign-page-creates-consumers.md) | none | security | fixed |
