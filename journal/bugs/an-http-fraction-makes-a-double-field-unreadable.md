@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** That fix is undone, so a plain fraction is a float, as in 0.6.0.
 
-**Cost.** The older and lesser bug is open again.
+**Cost.** The older and lesser bug was open again, until such numbers were refused.
 
-**Test.** `LongFractionTest.aQuotientOfDecimalsIsAFloatHoweverManyDigitsItHas`, with 3,000 seeded quotients.
+**Test.** `LongFractionTest.aQuotientOfDecimalsIsAFloatOrIsRefusedHoweverManyDigitsItHas`, with 3,000 seeded quotients.

@@ -249,6 +249,94 @@ describe('a union', () => {
     expect(stored()).toEqual({ a: { ...NEWER_LIFT, crane: 'QC2' }, b: { id: 2, job: NEWER_LIFT } });
   });
 
+  // journal/bugs/a-typescript-union-member-takes-anothers-types.md
+  test("keeps each member's types to itself, whichever is first or is replaced, and wherever it lies", () => {
+    const places = [(part: unknown) => part, (part: unknown) => ({ job: part }), (part: unknown) => [part]];
+    const types = [
+      ['number', [new Decimal('1.5'), 2.5, new Decimal('2.5')], [0.5, 2.5, 2.5]],
+      [['string'], [['a'], ['b'], ['b']], [new Set(['a']), new Set(['b']), new Set(['b'])]],
+      [
+        { of: ['string'] },
+        ...[Array.from, (all: string) => new Set(all)].map((to) => [...'abb'].map((all) => ({ of: to(all) }))),
+      ],
+    ] as [unknown, unknown[], unknown[]][];
+    for (const [placed, [field, fees, loads]] of places.flatMap((placed) =>
+      types.map((type) => [placed, type] as const),
+    )) {
+      const members = Object.entries({ Fee: fees, Load: loads });
+      for (const [first, [before]] of members) {
+        for (const [$type, [, written, after]] of members.filter(([name]) => name !== first || name === 'Fee')) {
+          for (const key of ['a', 'b']) {
+            const { local, boxes, stored } = storing({ a: placed({ $type: first, amount: before }) });
+            const jobs = boxes.withShape(
+              placed(unionOf({ Fee: { amount: field }, Load: { amount: field } })) as AnyShape,
+            );
+
+            local.run((tx) => jobs.put(tx, key, placed({ $type, amount: written })));
+
+            expect(stored()[key]).toEqual(placed({ $type, amount: $type === first ? after : written }));
+          }
+        }
+      }
+    }
+  });
+
+  // journal/bugs/a-spread-moves-an-unknown-field-to-another-member.md
+  test("gives no member another's unknown field, also if it has one of that name", () => {
+    for (const [Done, key] of [{}, { minutes: 'number' }].flatMap((own) =>
+      [...'ab'].map((key) => [own, key] as const),
+    )) {
+      const { local, boxes, stored } = storing({ a: NEWER_LIFT });
+      const jobs = boxes.withShape(unionOf({ Lift: FIELDS.Lift, Done: { ...FIELDS.Lift, ...Done } }) as AnyShape);
+      const finish = () =>
+        local.run((tx) => jobs.put(tx, key, { ...(jobs.require(tx, 'a') as object), $type: 'Done' }));
+
+      expect(finish).toThrow("'minutes'");
+      expect(stored()).toEqual({ a: NEWER_LIFT });
+    }
+  });
+
+  const CHARGES = { $type: { Fee: { amount: 'number' }, Load: { amount: 'number' } } } as const;
+  const [FEE, LOAD] = [
+    (amount: number) => ({ $type: 'Fee', amount: new Decimal(String(amount)) }),
+    (amount: number) => ({ $type: 'Load', amount }),
+  ];
+
+  test.for(['open', 'remote'] as const)('and an update keeps those of the member that it meets: %s', async (how) => {
+    const [newer, older] = [await cluster.connect(), await cluster.connect()];
+    const name = `unions/types/${how}`;
+    const all = (await newer.create(name)).map('jobs').withShape('any');
+    await newer.transact((tx) => [all.put(tx, 'a', FEE(1.5)), all.put(tx, 'b', LOAD(1.5))]);
+    const jobs = (how === 'open' ? await older.open(name) : await older.remote(name)).map('jobs').withShape(CHARGES);
+
+    await older.transact((tx) => ['a', 'b'].forEach((key) => jobs.update(tx, key, { set: { amount: 2.5 } })));
+
+    expect(await newer.transact((tx) => all.values(tx))).toEqual([FEE(2.5), LOAD(2.5)]);
+  });
+
+  test('also if that has come since the snapshot', async () => {
+    for (const [before, after] of [
+      [FEE, LOAD],
+      [LOAD, FEE],
+    ]) {
+      const { stored } = await race(`unions/raced/${unions++}`, before!(1.5), after!(1.5), (tx, boxes) => {
+        boxes.withShape(CHARGES).update(tx, 'a', { set: { amount: 2.5 } });
+      });
+
+      expect(stored).toEqual(after!(2.5));
+    }
+  });
+
+  // journal/bugs/an-update-changes-a-records-type.md
+  test("whose shape lists all members' fields together has no $type changed by an update", () => {
+    const { local, boxes, stored } = storing({ a: LIFT });
+    const jobs = boxes.withShape({ $type: 'string', crane: 'string?', minutes: 'number?' });
+    const update = { onlyIf: { $type: 'Lift' }, set: { $type: 'Pause', minutes: 5 } };
+
+    expect(() => local.run((tx) => jobs.update(tx, 'a', update))).toThrow('cannot change a $type');
+    expect(stored().a).toEqual(LIFT);
+  });
+
   test('that has no shape is told one for each member', () => {
     const { local, boxes } = storing({ a: { $type: 'Pause', minutes: 5 } });
 

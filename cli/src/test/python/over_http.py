@@ -248,6 +248,46 @@ class OverHttp(unittest.TestCase):
         self.assertEqual(self.hawser.commit(*updates)["knows"], [{"lid": ["colour", "lock"]}])
         self.write(*({**update, "knows": [{"lid": ["colour", "lock"]}]} for update in updates))
 
+    def test_an_update_stores_what_a_put_would_under_any_name(self) -> None:
+        """See journal/bugs/an-http-update-stores-null-for-a-field-named-value.md."""
+        values: list[Any] = [[1, "a"], {"of": [2]}, {"$decimal": "1.50"}, {"$set": [1]}, 0.5]
+        cases = [(name, value) for name in ("key", "value", "knows", "set") for value in values]
+        for i, (name, value) in enumerate(cases):
+            for key, fields in ((2 * i, {name: value}), (2 * i + 1, {"in": {name: value}})):
+                update = self.at(key=key, op="update")
+                self.write(self.at(key=key, value={"n": 0}))
+                self.assertEqual(self.hawser.commit({**update, "onlyIf": fields, "set": {"n": 1}})["status"], 409)
+                self.write({**update, "set": fields})
+                self.write({**update, "onlyIf": fields, "set": {"n": 2}})
+                self.assertEqual(self.hawser.get("entry", **self.at(keyJson=key))["value"], {"n": 2, **fields})
+        self.write(self.at(key=-1, value={"value": {"$decimal": "1.50"}}))
+        self.write(self.at(key=-1, op="update", add={"value": {"$decimal": "0.25"}}))
+        self.assertEqual(self.hawser.get("entry", **self.at(keyJson=-1))["value"], {"value": {"$decimal": "1.75"}})
+
+    def test_a_records_type_is_changed_only_by_a_put_that_knows_it(self) -> None:
+        """See journal/bugs/an-update-changes-a-records-type.md and an-http-put-replaces-an-unknown-member.md."""
+        lift, update = {"$type": "Lift", "crane": "QC1"}, self.at(key="a", op="update")
+        self.write(self.at(key="a", value={"crane": "QC1"}), self.at(key="b", value={"$type": "Idle"}))
+        self.write({**update, "onlyIf": {"$type": None}, "set": {"$type": "Lift"}})
+        self.write({**update, "onlyIf": {"$type": "Lift"}, "set": lift})
+        for guard in ({}, {"$type": "Lift"}, {"crane": "QC1"}):
+            for name in ("Pause", None):
+                self.assertEqual(self.hawser.commit({**update, "onlyIf": guard, "set": {"$type": name}})["status"], 400)
+        self.assertEqual(self.hawser.commit(self.at(key="b", value=lift))["knows"], [{"$type": ["Idle"]}])
+        self.assertEqual([entry["value"] for entry in self.hawser.entries(**self.at())], [lift, {"$type": "Idle"}])
+        self.write(self.at(key="b", value=lift, knows=[{"$type": ["Idle"]}]))
+
+    def test_a_number_that_no_float_holds_is_refused_wherever_it_is(self) -> None:
+        """See journal/bugs/http-rounds-a-long-fraction.md."""
+        self.write(self.at(key="a", value={"sum": 0.5}))
+        places: list[Json] = [{"value": "?"}, {"value": {"sum": ["?"]}}]
+        places += [{"op": "update", part: {"sum": "?"}} for part in ("set", "add", "max", "onlyIf", "atLeast")]
+        for place in places:
+            body = json.dumps({"id": self.hawser.get("id")["id"], "writes": [self.at(key="a", **place)]})
+            answer = self.hawser.ask("commit", body.replace('"?"', "12345678901234567.89").encode())
+            self.assertEqual(answer["status"], 400, place)
+            self.assertIn('{"$decimal": "12345678901234567.89"}', answer["error"])
+
     def test_takes_and_bounds(self) -> None:
         jobs, free = self.at("jobs", kind="queue"), self.at("free", kind="counter", op="add", bounds={"min": 0})
         self.write({**jobs, "value": {"lift": 1}}, {**jobs, "value": "b"}, {**free, "value": 1})

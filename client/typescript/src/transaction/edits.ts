@@ -246,9 +246,9 @@ function changedType(site: Site, at: Position, tag: number, [stored, from]: [num
 const isCheckedCollection = (tag: number, { layout }: Position): boolean =>
   KINDS[tag] === 'collection' && layout?.kind !== 'any';
 
-const placeOf = ({ reader, collection }: Site, { path }: Position): string =>
-  `${reader.base.id}\0${collection}\0${path}`;
+const placeOf = ({ reader, collection }: Site, { path, members }: Position): string =>
+  `${reader.base.id}\0${collection}\0${path}\0${members}`;
 
-/** Fields of one name go together if their records have the same shape, or none. A value that no field holds goes by its collection. */
+/** Fields of one name go together if their records have the same shape and `$type`, or no shape. A value that no field holds goes by its collection. */
 const labelOf = ({ collection }: Site, { name, holder }: Position): string =>
-  name === '' ? collection : `${holder?.signature ?? ''}/${name}`;
+  name === '' ? collection : `${holder?.signature ?? ''}/${holder?.member ?? ''}/${name}`;

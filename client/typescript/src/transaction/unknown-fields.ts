@@ -8,7 +8,7 @@ import { missingField } from '../values/missing-fields.js';
 import { valueIn } from '../values/objects.js';
 import { describeShape, walk } from '../values/parts.js';
 import { type Layout, TYPE_FIELD, UNION_EXAMPLE } from '../values/shape.js';
-import { decodeValue, encodeContent, type Position, topOf } from '../values/values.js';
+import { decodeValue, encodeContent, memberNameIn, type Position, topOf } from '../values/values.js';
 import { FIRST_VERSION_WITH_KNOWN_FIELDS, type Guard, type Part } from '../wire/attempt.js';
 import type { ShareWriter } from './share-writer.js';
 import { refusalAt, type Site } from './site.js';
@@ -131,7 +131,7 @@ export function extendedIn({ reader, key, layout }: Site, object: Uint8Array): O
   return found;
 }
 
-/** Judges a record that is being encoded, and gives the unknown fields that it has brought along their stored bytes. */
+/** Judges a record that is being encoded, and gives the unknown fields that it has brought along their stored bytes. They belong to their `$type`. */
 export function judgeRecord(
   site: Site,
   record: PlainRecord,
@@ -141,7 +141,10 @@ export function judgeRecord(
 ): WrittenRecord {
   const [mark, { layout }] = [markOf(record), at];
   const carried = mark?.origin ? [...readFields(bytesOfKey(mark.origin.unknown))] : [];
-  const isWhole = carried.every(([name, stored]) => haveSameContent(fields.get(name), stored));
+  const member = mark?.origin && memberNameIn(readFields(bytesOfKey(mark.origin.record)));
+  const isWhole =
+    (member === undefined || member === memberNameIn(fields)) &&
+    carried.every(([name, stored]) => haveSameContent(fields.get(name), stored));
   if (isWhole) for (const [name, stored] of carried) fields.set(name, stored);
   if (layout?.fields) {
     const isCarried = (name: Key) => isWhole && carried.some(([other]) => other === name);
@@ -166,7 +169,7 @@ export function requireInShape(site: Site, at: Position, name: Key): void {
       (at.layout.isOfUnion
         ? "To update a field that not all members have, name one, as in onlyIf: { $type: 'Lift' }. "
         : '') +
-      'A field of a newer program travels only unchanged, in the record that you read or a spread of it, and not in a clone.',
+      'A field of a newer program travels only unchanged, in the record that you read or a spread of it with the same $type, and not in a clone.',
   );
 }
 

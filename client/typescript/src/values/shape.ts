@@ -109,6 +109,8 @@ export interface Layout {
   readonly members?: ReadonlyMap<string, Layout> | undefined;
   /** Whether it is a union with members, or one of those. */
   readonly isOfUnion?: boolean;
+  /** The `$type` of a union's member. Its fields have nothing to do with those of the same name in another. */
+  readonly member?: string;
 }
 
 /** Names the record of a union's member. */
@@ -182,7 +184,7 @@ function unionOf(shape: object, begun: Map<unknown, Layout>): Layout {
   const members = new Map<string, Layout>();
   const layout = { ...withType(Object.fromEntries(common)), members };
   begun.set(shape, layout);
-  for (const [name, member] of shapes) members.set(name, withType(member));
+  for (const [name, member] of shapes) members.set(name, { ...withType(member), member: name });
   return layout;
 }
 

@@ -72,16 +72,19 @@ export interface Position {
   /** The nearest field that holds it, and the layout of that field's record. Outside of any record, the name is empty. */
   readonly name: Key;
   readonly holder?: Layout | undefined;
+  /** The `$type` of each union's member on the path, after a slash. */
+  readonly members: string;
 }
 
-export const topOf = (layout?: Layout): Position => ({ path: '', layout, name: '' });
+export const topOf = (layout?: Layout): Position => ({ path: '', layout, name: '', members: '' });
 
 /** An unknown field is kept or dropped as a whole, so nothing inside it is checked. */
-export const atField = ({ path, layout }: Position, name: Key): Position => ({
+export const atField = ({ path, layout, members }: Position, name: Key): Position => ({
   path: `${path}/${name}`,
   layout: layoutOfField(layout, name) ?? (layout && ANY),
   name,
   holder: layout,
+  members: layout?.member === undefined ? members : `${members}/${layout.member}`,
 });
 
 export const atElement = (at: Position): Position => ({

@@ -16,14 +16,19 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Set;
 
 /**
- * Reads JSON into a tree in which each composite "key", "value" and "knows" stays text. A whole tree can take
- * thirty times the room of its text.
+ * Reads JSON into a tree in which each part with a user's data stays text, if it is composite or a fraction. A whole tree can take thirty
+ * times the room of its text, and would round numbers.
  */
 public final class JsonOutline {
     /** The largest commit has 10,000 writes of seven nodes each, and as many conditions of six. */
     private static final int MAX_NODES = 140_000;
+
+    /** The members of a request that hold data. Inside them, these names mean nothing. */
+    private static final Set<String> DATA =
+            Set.of("key", "value", "knows", "set", "add", "max", "min", "onlyIf", "atLeast", "atMost");
 
     private static final ObjectMapper JSON = new ObjectMapper(JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
@@ -103,6 +108,8 @@ public final class JsonOutline {
         TypedJson.require(++nodes <= MAX_NODES, "this has too many parts. A commit may have 10000 writes at most");
         if (isValue && in.currentToken().isStructStart()) {
             return ofText(text());
+        } else if (isValue && in.hasToken(JsonToken.VALUE_NUMBER_FLOAT)) {
+            return ofText(in.getText());
         } else if (in.hasToken(JsonToken.START_ARRAY)) {
             ArrayNode array = JSON.createArrayNode();
             while (in.nextToken() != JsonToken.END_ARRAY) {
@@ -114,8 +121,7 @@ public final class JsonOutline {
             while (in.nextToken() == JsonToken.FIELD_NAME) {
                 String name = in.currentName();
                 in.nextToken();
-                if (object.replace(name, node(name.equals("key") || name.equals("value") || name.equals("knows")))
-                        != null) {
+                if (object.replace(name, node(DATA.contains(name))) != null) {
                     throw duplicate(in, name);
                 }
             }

@@ -115,15 +115,11 @@ final class ValueEncoder {
                 in.getBigIntegerValue().bitLength() < Long.SIZE
                         ? Values.ofLong(in.getLongValue())
                         : Values.ofDecimal(in.getDecimalValue());
-            case VALUE_NUMBER_FLOAT -> {
-                require(
-                        Double.isFinite(in.getDoubleValue()),
-                        "a number is too large for a float. Write it as {\"$decimal\": \"...\"}");
-                yield Values.ofDouble(in.getDoubleValue());
-            }
+            case VALUE_NUMBER_FLOAT -> Values.ofDouble(Fractions.toFloat(in.getText()));
             case START_ARRAY -> list(roomBytes);
             case START_OBJECT -> beginObject() ? typed(roomBytes) : record(roomBytes);
-            default -> Values.NULL;
+            case VALUE_NULL, NOT_AVAILABLE -> Values.NULL;
+            default -> throw new IllegalArgumentException("a value has a part that does not belong there");
         };
     }
 

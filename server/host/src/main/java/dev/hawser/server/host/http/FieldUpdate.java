@@ -54,6 +54,7 @@ final class FieldUpdate {
                 (name, value) ->
                         fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
         expected = fields.toArray();
+        requireSameMember();
         addTerms(write, "atLeast", Op.AT_MOST, true);
         addTerms(write, "atMost", Op.AT_MOST, false);
         addTerms(write, "add", Op.PLUS, false);
@@ -80,10 +81,16 @@ final class FieldUpdate {
                 "an update may have 32 comparisons, computations and returned values, of 16 fields");
     }
 
-    private static byte[] fieldsIn(Arguments write, String member) {
+    /** The fields of one record of a sealed type would stay in another. A record that has no type yet may be given one. */
+    private void requireSameMember() {
+        Slice before = Fields.find(expected, KnownFields.TYPE_FIELD);
+        Slice after = Fields.find(patch, KnownFields.TYPE_FIELD);
         TypedJson.require(
-                !write.has(member) || write.members().get(member).isObject(),
-                '"' + member + "\" must give fields their values");
+                after == null || (before != null && (before.length() == 0 || Values.same(before, after))),
+                "an update cannot change a $type. Put the whole value, or leave $type out of \"set\" and name it in \"onlyIf\"");
+    }
+
+    private static byte[] fieldsIn(Arguments write, String member) {
         byte[] fields = write.has(member) ? TypedJson.toObject(write.members().get(member)) : Fields.NONE;
         TypedJson.require(Fields.find(fields, "") == null, '"' + member + "\" must give fields their values");
         return fields;

@@ -66,12 +66,12 @@ final class LostFields {
             inFields(stored.reader(), fresh.reader(), known, false, depth);
             return;
         }
-        String successor = KnownFields.memberIn(fresh);
+        boolean isReplaced = !member.equals(KnownFields.memberIn(fresh));
         path.addAll(List.of(KnownFields.TYPE_FIELD, member));
-        if (successor == null && !known.members().has(member) && !lost.contains(path)) {
+        if (isReplaced && !known.members().has(member) && !lost.contains(path)) {
             lost.add(List.copyOf(path));
         }
-        inFields(stored.reader(), fresh.reader(), known.members().inside(member), !member.equals(successor), depth);
+        inFields(stored.reader(), fresh.reader(), known.members().inside(member), isReplaced, depth);
         path.subList(path.size() - 2, path.size()).clear();
     }
 
@@ -85,9 +85,7 @@ final class LostFields {
                 freshName = fresh.readSlice();
                 freshValue = fresh.readSlice();
             }
-            boolean isKept = freshName != null
-                    && Values.same(freshName, name)
-                    && (!isReplaced || Values.same(freshValue, value));
+            boolean isKept = !isReplaced && freshName != null && Values.same(freshName, name);
             String text = Values.text(name);
             if (isReplaced && text.equals(KnownFields.TYPE_FIELD)) {
                 continue;

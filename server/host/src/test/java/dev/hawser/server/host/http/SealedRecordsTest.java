@@ -31,11 +31,31 @@ class SealedRecordsTest {
     }
 
     @Test
-    void aRecordThatIsSentBackLosesNothingEvenUnderAnotherName() {
+    void aRecordThatIsSentBackLosesNothing() {
         assertThat(lost(NEWER_LIFT, NEWER_LIFT.replace("QC1", "QC2"), FieldNames.NONE))
                 .isEmpty();
-        assertThat(lost(NEWER_LIFT, NEWER_LIFT.replace("Lift", "Lifted"), FieldNames.NONE))
-                .isEmpty();
+    }
+
+    /** See journal/bugs/a-spread-moves-an-unknown-field-to-another-member.md. */
+    @Test
+    void butUnderAnotherNameItKeepsNoUnknownField() {
+        assertThat(lost(NEWER_LIFT, NEWER_LIFT.replace("Lift", "Pause"), knows(BY_MEMBER)))
+                .containsExactly(List.of("$type", "Lift", "minutes"));
+        assertThat(lost(LIFT, LIFT.replace("Lift", "Pause"), knows(BY_MEMBER))).isEmpty();
+    }
+
+    /** See journal/bugs/an-http-put-replaces-an-unknown-member.md. */
+    @Test
+    void anUnknownRecordGivesWayToNoOtherWhateverItsFields() {
+        for (String unknown : List.of("{'$type': 'Idle'}", LIFT.replace("Lift", "Idle"))) {
+            for (String successor : List.of(LIFT, NEWER_LIFT, PAUSE, "{'crane': 'QC1'}", "7")) {
+                for (String place : List.of("%s", "[%s]", "{'$map': [[1, %s]]}")) {
+                    assertThat(lost(place.formatted(unknown), place.formatted(successor), knows(BY_MEMBER)))
+                            .as("%s to %s in %s", unknown, successor, place)
+                            .contains(List.of("$type", "Idle"));
+                }
+            }
+        }
     }
 
     @Test
