@@ -1,6 +1,7 @@
 package dev.hawser.cli.transfer;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -10,9 +11,11 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.Values;
+import dev.hawser.server.json.Fractions;
 import dev.hawser.server.json.JsonEntry;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,9 +66,9 @@ record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements En
         }
     }
 
-    private static JsonEntry parse(String text) {
-        try {
-            JsonNode line = JSON.readTree(text);
+    static JsonEntry parse(String text) {
+        try (JsonParser in = Fractions.checkedIn(JSON.createParser(text))) {
+            JsonNode line = JSON.readTree(in);
             if (line instanceof ObjectNode entry && entry.path("value").isNull()) {
                 // An export of 0.4.0 shows a stored null like this.
                 entry.putObject("value").put("$object", Base64.getEncoder().encodeToString(Fields.of("", Values.NULL)));
@@ -78,6 +81,8 @@ record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements En
         } catch (JsonProcessingException malformed) {
             throw new IllegalArgumentException(
                     "each line must be one whole JSON object. " + describe(malformed), malformed);
+        } catch (IOException notOfAString) {
+            throw new UncheckedIOException(notOfAString);
         }
     }
 

@@ -1,16 +1,28 @@
 package dev.hawser.server.json;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import java.io.IOException;
 import java.math.BigDecimal;
 
 /** Reads JSON's numbers that have a point or an exponent. They are always floats, since a field's type must not rest on its digits. */
-final class Fractions {
+public final class Fractions {
     /** Programs print floats with up to so many digits, and some do not choose the nearest. */
     private static final int PRINTED_DIGITS = 17;
 
     private Fractions() {}
 
-    /** Throws unless the text can be a print of a float. */
-    static double toFloat(String text) {
+    /** Returns a parser that throws an {@link IllegalArgumentException} for a number which cannot be the print of a float. */
+    public static JsonParser checkedIn(JsonParser tokens) {
+        return new JsonParserDelegate(tokens) {
+            @Override
+            public double getDoubleValue() throws IOException {
+                return toFloat(getText());
+            }
+        };
+    }
+
+    private static double toFloat(String text) {
         double number = Double.parseDouble(text);
         TypedJson.require(
                 Double.isFinite(number), "a number is too large for a float. Write it as {\"$decimal\": \"...\"}");

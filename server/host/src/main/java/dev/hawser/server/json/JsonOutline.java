@@ -100,7 +100,7 @@ public final class JsonOutline {
     /** Takes a key or a value, as a whole tree or as text. */
     static JsonParser tokensOf(JsonNode json) throws IOException {
         return json instanceof POJONode kept && kept.getPojo() instanceof RawValue text
-                ? JSON.createParser((String) text.rawValue())
+                ? Fractions.checkedIn(JSON.createParser((String) text.rawValue()))
                 : json.traverse();
     }
 

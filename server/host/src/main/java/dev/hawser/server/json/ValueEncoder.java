@@ -115,7 +115,7 @@ final class ValueEncoder {
                 in.getBigIntegerValue().bitLength() < Long.SIZE
                         ? Values.ofLong(in.getLongValue())
                         : Values.ofDecimal(in.getDecimalValue());
-            case VALUE_NUMBER_FLOAT -> Values.ofDouble(Fractions.toFloat(in.getText()));
+            case VALUE_NUMBER_FLOAT -> Values.ofDouble(in.getDoubleValue());
             case START_ARRAY -> list(roomBytes);
             case START_OBJECT -> beginObject() ? typed(roomBytes) : record(roomBytes);
             case VALUE_NULL, NOT_AVAILABLE -> Values.NULL;

@@ -49,8 +49,8 @@ class SealedRecordsTest {
     void anUnknownRecordGivesWayToNoOtherWhateverItsFields() {
         for (String unknown : List.of("{'$type': 'Idle'}", LIFT.replace("Lift", "Idle"))) {
             for (String successor : List.of(LIFT, NEWER_LIFT, PAUSE, "{'crane': 'QC1'}", "7")) {
-                for (String place : List.of("%s", "[%s]", "{'$map': [[1, %s]]}")) {
-                    assertThat(lost(place.formatted(unknown), place.formatted(successor), knows(BY_MEMBER)))
+                for (String place : List.of("?", "[?]", "{'$map': [[1, ?]]}")) {
+                    assertThat(lost(place.replace("?", unknown), place.replace("?", successor), knows(BY_MEMBER)))
                             .as("%s to %s in %s", unknown, successor, place)
                             .contains(List.of("$type", "Idle"));
                 }
