@@ -83,8 +83,8 @@ class LongFractionTest {
             BigDecimal ofFloat = new BigDecimal(quotient.doubleValue());
 
             if (digits.precision() <= 17
-                    || ofFloat.setScale(digits.scale(), RoundingMode.HALF_UP).equals(digits)
-                    || ofFloat.setScale(digits.scale(), RoundingMode.HALF_DOWN).equals(digits)) {
+                    || ofFloat.setScale(digits.scale(), RoundingMode.HALF_UP).compareTo(digits) == 0
+                    || ofFloat.setScale(digits.scale(), RoundingMode.HALF_DOWN).compareTo(digits) == 0) {
                 isTheNearestFloat(number);
             } else {
                 assertThatIllegalArgumentException().as(number).isThrownBy(() -> stored(number));
