@@ -111,6 +111,8 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An HTTP commit drops a field that another of its entries also has](an-http-batch-drops-a-field-that-a-neighbour-has.md) | none | lost data | fixed |
 | [A write over HTTP drops a stored null that its program does not know](an-http-put-drops-a-stored-null.md) | none | lost data | fixed |
 | [A put over HTTP drops the fields that its program does not know](an-http-put-drops-unknown-fields.md) | none | lost data | fixed |
+| [An HTTP put replaced a record of a sealed type that its program did not know](an-http-put-replaces-an-unknown-member.md) | none | lost data | fixed |
+| [An HTTP update stored null in a field named `value`, `key` or `knows`](an-http-update-stores-null-for-a-field-named-value.md) | none | lost data | fixed |
 | [An ill-formed locale is stored as an empty one](an-ill-formed-locale-is-stored-as-empty.md) | none | lost data | fixed |
 | [An import beside a live writer puts one container in two slots, and loses another](an-import-beside-a-move-puts-a-container-in-two-slots.md) | none | lost data | fixed |
 | [An import drops a cell of white space](an-import-drops-a-cell-of-white-space.md) | none | lost data | fixed |
@@ -295,6 +297,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slice after an own move was not serializable](a-slice-after-an-own-move-is-not-serializable.md) | none | wrong answer | fixed |
 | [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | fixed |
 | [A snapshot of a recent moment could lack a new share's commit](a-snapshot-of-the-present-lacks-a-new-share.md) | none | wrong answer | fixed |
+| [A spread moved an unknown field to another member of a union](a-spread-moves-an-unknown-field-to-another-member.md) | none | wrong answer | fixed |
 | [A call whose first run was cut short was overtaken by later writes](a-stale-fetch-lets-a-write-overtake.md) | a tester | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
 | [A body that throws or waits is believed on a stale copy, in TypeScript](a-stale-no-in-typescript.md) | C6 | wrong answer | fixed |
@@ -309,6 +312,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript number takes another entry's digits](a-typescript-number-takes-another-entrys-digits.md) | none | wrong answer | fixed |
 | [A spread in TypeScript turns a decimal into a float](a-typescript-spread-turns-a-decimal-into-a-float.md) | none | wrong answer | fixed |
 | [A TypeScript table sorts decimals as doubles](a-typescript-table-sorts-decimals-as-doubles.md) | none | wrong answer | fixed |
+| [In TypeScript, a union's member took the stored types of another](a-typescript-union-member-takes-anothers-types.md) | none | wrong answer | fixed |
 | [A TypeScript update stores a rounded decimal](a-typescript-update-stores-a-rounded-decimal.md) | none | wrong answer | fixed |
 | [A TypeScript watcher misses the commits between two deletions](a-typescript-watcher-misses-commits-between-two-deletions.md) | none | wrong answer | fixed |
 | [A unique index takes 5, the decimal 5 and 5.00 as three values](a-unique-index-takes-a-number-thrice.md) | none | wrong answer | fixed |
@@ -353,6 +357,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An accepted `move` is dropped if an earlier move of that share has just ended](an-order-to-move-is-dropped.md) | none | wrong answer | fixed |
 | [A long outage uses up the time in which its unknowns could be resolved](an-outage-uses-up-the-retention.md) | B3 | wrong answer | fixed |
 | [An import that another has overtaken mixes two queues](an-overtaken-import-mixes-two-queues.md) | none | wrong answer | fixed |
+| [An update changed a record's `$type`, and left its old fields](an-update-changes-a-records-type.md) | none | wrong answer | fixed |
 | [An update of an object that was newer than the copy stored what the constructor rejects](an-update-of-a-newer-object-stores-what-the-constructor-rejects.md) | none | wrong answer | fixed |
 | [An update stored what the record's constructor rejects](an-update-stores-what-nobody-can-read.md) | 61 | wrong answer | fixed |
 | [After the upgrade, no update matches a record that 0.2.0 had put over a plain value](an-upgraded-record-takes-no-update.md) | none | wrong answer | fixed |
@@ -374,7 +379,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`GET /v1/entries` ignored `kind`](http-entries-ignores-the-kind.md) | a tester | wrong answer | fixed |
 | [`GET /v1/find` misses entries by the reference that they were written with](http-find-misses-a-reference.md) | 51 | wrong answer | fixed |
 | [The pages of an HTTP listing show a container twice](http-pages-show-a-container-twice.md) | a tester | wrong answer | fixed |
-| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | open |
+| [HTTP rounds a long fraction to a float in silence](http-rounds-a-long-fraction.md) | issue 78 | wrong answer | partly fixed |
 | [Java listed a time key that it could not get](java-lists-a-time-key-that-it-cannot-get.md) | a tester | wrong answer | fixed |
 | [Live queries misjudged a share that is open in part](live-queries-misjudge-ranges.md) | the check of the promises | wrong answer | fixed |
 | [A command takes an old status for the end of its change](old-status-ends-a-wait.md) | B5 | wrong answer | fixed |
