@@ -107,6 +107,22 @@ class WriteOrderTest extends ClientStory {
     }
 
     @Test
+    void norDoesOneAfterALaterCallHasBegunToWait() {
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        start("slot", "first");
+        executor = loop;
+        start("slot", "second");
+        loop.passMillis(60);
+
+        loop.freezeMillis(400);
+        loop.passMillis(1);
+        bodies.get(0).run();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
     void aQuickRerunThatHasWaitedForAThreadKeepsItsPlace() {
         Runnable rerun = startAndLose(() -> loop.passMillis(60)).rerun();
         start("slot", "second");
@@ -361,7 +377,33 @@ class WriteOrderTest extends ClientStory {
     }
 
     @Test
+    void norIsOneThatTheDoubtOfASlowFailoverStops() {
+        startBehindADoubt("note");
+        start("note", "second");
+        passAnsweringProbes(3_500);
+
+        endDoubt();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void aHastyCallWaitsForAnEarlierRunForHalfOfItsTime() {
+        startBehindADoubt("note");
+        var hasty = TransactionOptions.labelled("x").withDeadline(Duration.ofSeconds(1));
+        var unused = client.runAsync(hasty, tx -> write(tx, "yard", "other", "x"));
+        start("note", "second");
+        passAnsweringProbes(700);
+        assertSentInTurn("x");
+
+        endDoubt();
+
+        assertSentInTurn("first", "second");
+    }
+
+    @Test
     void aLongDoubtHoldsUpOnlyTheWritersOfItsEntry() {
+        time += ClientTuning.DEFAULT.slowSpellMicros();
         startBehindADoubt("slot");
         start("slot", "second");
         start("other", "x");

@@ -57,13 +57,20 @@ public final class WriteMarks {
         /** It leaves nothing of what was there, and has not read that. */
         OVERWRITES,
         /** It does anything else. */
-        ALONE
+        ALONE;
+
+        boolean updates() {
+            return this == COMMUTES || this == CHECKS;
+        }
     }
 
     final Map<Name, Mode> modes = new HashMap<>(4);
 
     /** How the fields that commute are computed, unless they are sums. Only like commutes with like. */
     Map<Name, Object> ways = Map.of();
+
+    /** The orders of lists, whose fields are elements and anchors. */
+    private Set<Name> lists = Set.of();
 
     /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
     boolean isBlind = true;
@@ -144,7 +151,7 @@ public final class WriteMarks {
             } else if (write instanceof Write.Place place) {
                 markPlace(entry, place, hasRead);
             } else if (write instanceof Write.Unplace unplace) {
-                mark(entry, Mode.COMMUTES);
+                markList(entry, Mode.COMMUTES);
                 mark(new Name(share, write.key(), unplace.element()), Mode.COMMUTES);
             } else if (write instanceof Write.PatchIfPresent
                     || write instanceof Write.Compute
@@ -181,6 +188,7 @@ public final class WriteMarks {
      * Returns those marks of a rerun by which its call is ordered. They are the entries by which it was ordered before, and those that it
      * overwrites unread beside all that its first run wrote. Any other is one that it has picked by what it has read, as a move picks an empty
      * slot. Ordering those would have such calls queue for each other's slots, and refuse one for taking a slot that a later one has emptied.
+     * Each element of a list counts as an entry.
      */
     WriteMarks ofRerun(WriteMarks first, WriteMarks former) {
         Set<Name> added = new HashSet<>();
@@ -195,7 +203,8 @@ public final class WriteMarks {
         kept.ways = ways;
         kept.isBlind = isBlind;
         modes.forEach((name, mode) -> {
-            if (former.modes.containsKey(name.entry()) || added.contains(name.entry())) {
+            Name entry = lists.contains(name.entry()) ? name : name.entry();
+            if (former.modes.containsKey(entry) || added.contains(entry)) {
                 // An update that reads only when it runs again still writes just its fields.
                 boolean stillCommutes = mode == Mode.CHECKS && former.modes.get(name) == Mode.COMMUTES;
                 kept.modes.put(name, stillCommutes ? Mode.COMMUTES : mode);
@@ -233,9 +242,15 @@ public final class WriteMarks {
         Key anchor = place.where() == Write.Where.BEFORE || place.where() == Write.Where.AFTER
                 ? place.anchor()
                 : Key.wrap(place.where().name().getBytes(StandardCharsets.US_ASCII));
-        mark(list, moves && hasRead.test(list.key) ? Mode.CHECKS : Mode.COMMUTES);
+        markList(list, moves && hasRead.test(list.key) ? Mode.CHECKS : Mode.COMMUTES);
         mark(new Name(list.share, list.key, place.element()), moves ? Mode.ALONE : Mode.COMMUTES);
         mark(new Name(list.share, list.key, anchor), moves ? Mode.ALONE : Mode.COMMUTES);
+    }
+
+    private void markList(Name list, Mode mode) {
+        lists = lists.isEmpty() ? new HashSet<>(2) : lists;
+        lists.add(list);
+        mark(list, mode);
     }
 
     private void markFields(String share, Write update) {
@@ -308,6 +323,6 @@ public final class WriteMarks {
     }
 
     private void mark(Name name, Mode mode) {
-        modes.merge(name, mode, (one, other) -> one == other ? one : Mode.ALONE);
+        modes.merge(name, mode, (one, other) -> one == other ? one : one.updates() && other.updates() ? Mode.CHECKS : Mode.ALONE);
     }
 }

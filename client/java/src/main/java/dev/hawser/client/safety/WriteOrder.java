@@ -258,8 +258,13 @@ public final class WriteOrder<T> {
                 return;
             }
             List<Seat> former = seats;
+            Set<Line> linkedIn = Set.of();
             for (Seat seat : former) {
                 seat.line.remove(seat);
+                if (seat.hasBeenLink && !next.isEmpty()) {
+                    linkedIn = linkedIn.isEmpty() ? new HashSet<>() : linkedIn;
+                    linkedIn.add(seat.line);
+                }
             }
             marks = next;
             seats = next.isEmpty() ? List.of() : new ArrayList<>(next.count());
@@ -267,6 +272,8 @@ public final class WriteOrder<T> {
                 var fresh = new Line(next.nameAt(i), next.hashAt(i));
                 Line known = lines.putIfAbsent(fresh, fresh);
                 var seat = new Seat(this, known == null ? fresh : known, next.modeAt(i), next);
+                // A seat that commutes with nothing can still be passed only by links.
+                seat.hasBeenLink = seat.way == null && linkedIn.contains(seat.line);
                 seats.add(seat);
                 seat.line.add(seat);
             }

@@ -58,6 +58,21 @@ final class Diagnosis {
         return contested != null && copy != null && copy.firstInDoubt(contested.key) != null;
     }
 
+    /** Returns how long ago the commit began that has that key in doubt, or 0 if the view shows none. */
+    long doubtsAgeMicros() {
+        View view = calls.views.latest();
+        ShareKey key = contested;
+        ShareCopy copy = key == null ? null : view.find(key.share.name());
+        if (key == null || copy == null) {
+            return 0;
+        }
+        return copy.doubts().stream()
+                .filter(doubt -> doubt.spans().stream().anyMatch(span -> span.contains(key.key)))
+                .mapToLong(doubt -> view.time() - doubt.id().birth())
+                .max()
+                .orElse(0);
+    }
+
     /** Returns for how long the call has been trying to get its keys. A wait for a change or a doubt starts that anew. */
     long sinceFirstLossMicros(long nowMicros) {
         return nowMicros - Math.min(firstLossMicros, nowMicros);

@@ -27,16 +27,13 @@ import org.jspecify.annotations.Nullable;
  * Has calls wait as their thread's {@link WriteOrder} demands, and wakes them.
  *
  * <p>What a call writes is known only once its body has run to its end. Bodies run side by side, and a fetch, a doubt or an exception can cut
- * a run short. So a call also waits for the first whole runs of earlier calls, unless those are slow. That wait only spares them a refusal, and
- * no result rests on its length.
+ * a run short. So a call also waits for the first whole runs of earlier calls, whatever those wait for, unless their bodies are slow or they
+ * have met an outage. That wait only spares them a refusal, and no result rests on its length.
  *
  * <p>A call waits only for earlier ones, and holds nothing else meanwhile, so there is no deadlock. Only {@link #begin} may be called off the loop.
  */
 final class OrderWaits {
-    private static final long NEVER = Long.MAX_VALUE;
-
-    /** Fetches and turns are waited for this much longer than a body, so that neither a failover nor a queue refuses a call. */
-    private static final int FETCH_PATIENCE = 12;
+    private static final long NOT_SEEN = -1;
 
     private final ClientTuning tuning;
     private final Loop loop;
@@ -119,11 +116,15 @@ final class OrderWaits {
 
         private boolean hasRun;
 
-        /** When later calls stop waiting for its present run. */
-        private long slowAtMicros = NEVER;
+        /** For how long later calls have seen its present run under way. */
+        private long runMicros = NOT_SEEN;
 
-        /** When they stop waiting for its first whole run, whatever that waits for. */
-        private long lateAtMicros = NEVER;
+        private long reviewedAtMicros = Long.MIN_VALUE;
+
+        /** Whether it waits for the runs of earlier calls, and until when. */
+        private boolean awaitsRuns = true;
+
+        private long patientUntilMicros = Long.MAX_VALUE;
 
         /** Leads through the earlier calls of its thread that may not have run. */
         private @Nullable Member before;
@@ -149,12 +150,8 @@ final class OrderWaits {
                     || (run instanceof Run.Deferred
                             && !Objects.requireNonNull(call).hasReachedToken())) {
                 giveWay();
-            } else if (run instanceof Run.Deferred) {
-                // Its first run is put off until there is room.
-                slowAtMicros = NEVER;
-                lateAtMicros = NEVER;
             } else {
-                slowAtMicros = NEVER;
+                runMicros = NOT_SEEN;
                 Draft.Entry stoppedAt = entryThatStopped(run);
                 if (stoppedAt != null) {
                     place.onRunStoppedAt(new Name(stoppedAt.share(), stoppedAt.key()));
@@ -229,7 +226,7 @@ final class OrderWaits {
         @Nullable
         Call awaitedRun() {
             Member unrun = unrunBefore();
-            return unrun == null || place.marks().isEmpty() ? null : unrun.call;
+            return unrun == null || !awaitsRuns || place.marks().isEmpty() ? null : unrun.call;
         }
 
         /** Has the call told when the one that it waits for has run, or has changed its marks. */
@@ -243,32 +240,36 @@ final class OrderWaits {
             }
         }
 
-        /**
-         * Lets the call pass the slow bodies that it waits for. A body's time counts from the first sweep that finds it under way, so that
-         * neither its wait for room nor a pause of the whole process makes it slow.
-         */
-        void passSlowBodies(long nowMicros) {
+        /** Lets the call pass the earlier ones that are stuck, and all others once it has spent half of its remaining time on their runs. */
+        void reviewEarlierRuns(long nowMicros) {
             for (Member unrun = unrunBefore();
                     unrun != null
-                            && unrun.lateAtMicros == NEVER
+                            && unrun.reviewedAtMicros != nowMicros
                             && !Objects.requireNonNull(unrun.call).awaitsRoom();
                     unrun = unrun.unrunBefore()) {
-                unrun.lateAtMicros = nowMicros + FETCH_PATIENCE * tuning.slowRunMicros() - tuning.sweepMicros();
-                unrun.timeRun(nowMicros);
+                unrun.reviewRun(nowMicros);
             }
-            for (Member unrun = unrunBefore(); unrun != null; unrun = unrunBefore()) {
-                unrun.timeRun(nowMicros);
-                if (Math.min(unrun.slowAtMicros, unrun.lateAtMicros) > nowMicros) {
-                    return;
+            Call unrun = awaitedRun();
+            if (unrun != null && !unrun.awaitsRoom()) {
+                long leftMicros = Objects.requireNonNull(call).timing.deadlineMicros - nowMicros;
+                patientUntilMicros = Math.min(patientUntilMicros, nowMicros + leftMicros / 2);
+                if (nowMicros >= patientUntilMicros) {
+                    awaitsRuns = false;
+                    wake();
                 }
-                unrun.onWritesKnown();
             }
         }
 
-        private void timeRun(long nowMicros) {
-            Call timed = Objects.requireNonNull(call);
-            if (slowAtMicros == NEVER && !timed.awaitsFetchOrRivals() && !timed.awaitsRoom()) {
-                slowAtMicros = nowMicros + tuning.slowRunMicros() - tuning.sweepMicros();
+        /** A run's time is counted in sweeps, so that no pause of the whole process makes it slow. */
+        private void reviewRun(long nowMicros) {
+            Call reviewed = Objects.requireNonNull(call);
+            if (reviewed.isRunning()) {
+                long gapMicros = runMicros == NOT_SEEN ? 0 : Math.min(nowMicros - reviewedAtMicros, tuning.sweepMicros());
+                runMicros = Math.max(0, runMicros) + gapMicros;
+            }
+            reviewedAtMicros = nowMicros;
+            if (runMicros >= tuning.slowRunMicros() - tuning.sweepMicros() || reviewed.awaitsOutage(nowMicros)) {
+                onWritesKnown();
             }
         }
 
