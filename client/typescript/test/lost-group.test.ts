@@ -1,6 +1,7 @@
 import { expect, test, vi } from 'vitest';
 import { ShareNotOpenError, ShareUnavailableError, type Transaction } from '../src/index.js';
 import { Writer } from '../src/kernel/writer.js';
+import { TUNING } from '../src/tuning.js';
 import { writeId } from '../src/wire/id.js';
 import { encode, type ToGateway } from '../src/wire/to-gateway.js';
 import { doubtOn, endDoubt, putSlot, ScriptedGateway, SOME_ID } from './support/scripted-gateway.js';
@@ -245,13 +246,13 @@ test('so do an add and a later set of its counter', async () => {
 const CUT_SHORT = ['fetch', 'doubt', 'exception'] as const;
 
 /** Starts two writes of a note. The first reads something that cuts its run short, until `goOn` is called. */
-async function twoNotes(cause: (typeof CUT_SHORT)[number]) {
+async function twoNotes(cause: (typeof CUT_SHORT)[number], time = 300) {
   const { gateway, hawser, yard } = await start();
   const finding = hawser.remote('bills');
   await gateway.fetchedNothing(2, 3);
   const [bills, notes] = [(await finding).map('bills'), hawser.snapshot().share('yard').map('notes')];
   if (cause === 'doubt') await gateway.entry(YARD, 250, doubtOn('a'));
-  await gateway.endFrame(300);
+  await gateway.endFrame(time);
   const ids = [hawser.newTransactionId(), hawser.newTransactionId()] as const;
   const read = (tx: Transaction) => (cause === 'fetch' ? bills.has(tx, 'a') : yard.require(tx, 'a'));
   void hawser.tryTransact((tx) => (read(tx), notes.put(tx, 'a', 'first')), { id: ids[0] });
@@ -280,8 +281,28 @@ test.for(CUT_SHORT)('a call whose first run is cut short (%s) is not overtaken',
   expect(sentTexts()).toEqual(['first', 'second']);
 });
 
-test.for(CUT_SHORT)('but one that stays stuck (%s) lets later writes pass', async (cause) => {
-  const { gateway, sentTexts } = await twoNotes(cause);
+// journal/bugs/a-rolling-upgrade-refuses-a-few-overlapping-writes.md
+test.for(['doubt', 'exception'] as const)(
+  'nor in a slow failover (%s), until the later call has spent half of its time',
+  async (cause) => {
+    const { gateway, sentTexts } = await twoNotes(cause);
+
+    await passWithPulses(gateway, 4600);
+    expect(sentTexts()).toEqual([]);
+    await passWithPulses(gateway, 600);
+    expect(sentTexts()).toEqual(['second']);
+  },
+);
+
+async function passWithPulses(gateway: ScriptedGateway, ms: number): Promise<void> {
+  for (let passed = 0; passed < ms; passed += 200) {
+    await vi.advanceTimersByTimeAsync(200);
+    await gateway.pulse();
+  }
+}
+
+test.for(['fetch', 'doubt'] as const)('but one that stays stuck (%s) lets later writes pass', async (cause) => {
+  const { gateway, sentTexts } = await twoNotes(cause, TUNING.slowSpellMs * 1000);
 
   await vi.advanceTimersByTimeAsync(300);
   if (cause === 'fetch') await gateway.fetchedNothing(GLIMPSE + 1, 3);
@@ -296,7 +317,7 @@ test("a call under another connection's id keeps its place while the id is adopt
 
   void hawser.tryTransact((tx) => notes.put(tx, 'a', 'first'), { id: SOME_ID });
   void hawser.tryTransact((tx) => notes.put(tx, 'a', 'second'), { id });
-  await vi.advanceTimersByTimeAsync(200);
+  await passWithPulses(gateway, 3000);
   expect(inOrderSent(gateway, [id])).toEqual([]);
 
   await vi.advanceTimersByTimeAsync(400);

@@ -46,7 +46,7 @@ test('updates of an unopened share end as the last though the first fetch of one
 });
 
 // journal/bugs/an-update-whose-fetch-is-held-up-is-refused.md
-test.fails('and the one whose fetch is held up commits too', async () => {
+test('and the one whose fetch is held up commits too', async () => {
   const { early } = await updateTwiceWithFirstFetchHeld('order/fetch-both', 8_000);
 
   expect(early.status).toBe('committed');
@@ -175,4 +175,25 @@ test('inserts after different anchors are all sent before any is answered', asyn
   await expect.poll(() => stored.ids(office.snapshot())).toEqual(['a', 'aa', 'b', 'bb']);
   proxy.heal();
   await Promise.all(calls);
+});
+
+// journal/bugs/a-rolling-upgrade-refuses-a-few-overlapping-writes.md
+test('a rerun that picks another element of a list may follow a later call that has moved it', async () => {
+  const [page, proxy] = await cluster.connectByProxy();
+  const office = await cluster.connect();
+  const [share, stored] = [await page.create('order/picks'), await office.open('order/picks')];
+  const jobs = share.list<string>('jobs');
+  await page.transact((tx) => ['0', '1', 'a0', 'a1'].forEach((job) => jobs.append(tx, job, '')));
+  proxy.hold('toProcess');
+  await office.transact((tx) => stored.counter('next').add(tx, 1));
+
+  const picker = page.tryTransact((tx) => {
+    const next = share.counter('next').get(tx);
+    jobs.moveAfter(tx, `${next}`, `a${next}`);
+  });
+  const later = page.tryTransact((tx) => jobs.moveBefore(tx, '1', 'a1'));
+  await expect.poll(() => stored.list('jobs').ids(office.snapshot())).toEqual(['0', 'a0', '1', 'a1']);
+  proxy.heal();
+
+  expect([(await picker).status, (await later).status]).toEqual(['committed', 'committed']);
 });

@@ -72,8 +72,11 @@ export abstract class SharedCollection extends Handle {
     return this.#keyCheck.toRead(this.identity.find((name, share) => context.reader(name, share)));
   }
 
-  protected writer(tx: Transaction): ShareWriter {
-    return this.#keyCheck.toWrite(this.identity.find((name, share) => tx.writer(name, share)));
+  /** Takes the key that is about to be written, if there is just one. */
+  protected writer(tx: Transaction, key?: Key): ShareWriter {
+    const writer = this.identity.find((name, share) => tx.writer(name, share));
+    writer.aim = key;
+    return this.#keyCheck.toWrite(writer);
   }
 
   protected stored(context: ReadContext, range = this.range, limit?: number, backwards?: boolean): Entry[] {
@@ -118,7 +121,7 @@ export abstract class SharedCollection extends Handle {
 
   /** @internal */
   protected writeAt(tx: Transaction, key: Key): ObjectWriter {
-    return new ObjectWriter(tx, this.writer(tx), this.#siteOf(tx, key), this.prefix, this.valueRange);
+    return new ObjectWriter(tx, this.writer(tx, key), this.#siteOf(tx, key), this.prefix, this.valueRange);
   }
 
   /** The keys under which the collection has its values. */

@@ -21,11 +21,13 @@ export class SharedSet<E> extends SharedCollection {
   }
 
   add(tx: Transaction, element: E): void {
-    this.writer(tx).write({ kind: 'put', key: this.#encode(element), object: NO_BYTES });
+    const key = this.#encode(element);
+    this.writer(tx, key).write({ kind: 'put', key, object: NO_BYTES });
   }
 
   delete(tx: Transaction, element: E): void {
-    this.writer(tx).write({ kind: 'delete', key: this.#encode(element) });
+    const key = this.#encode(element);
+    this.writer(tx, key).write({ kind: 'delete', key });
   }
 
   values(context: ReadContext): E[] {

@@ -23,6 +23,8 @@ export interface Marks {
   readonly modes: ReadonlyMap<string, Mode>;
   /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
   readonly isBlind: boolean;
+  /** The orders of lists, whose fields are elements and anchors. */
+  readonly lists?: ReadonlySet<string> | undefined;
 }
 
 export const NO_MARKS: Marks = { modes: new Map(), isBlind: true };
@@ -42,7 +44,8 @@ export function entryIn(name: string): string {
 /** Takes a run's parts, each with its share's name and what tells whether a key there has been read. */
 export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][]): Marks {
   const modes = new Map<string, Mode>();
-  const mark = (name: string, mode: Mode) => modes.set(name, (modes.get(name) ?? mode) === mode ? mode : 'alone');
+  const mark = (name: string, mode: Mode) => modes.set(name, both(modes.get(name) ?? mode, mode));
+  let lists: Set<string> | undefined;
   let isBlind = true;
   for (const [share, { reads, guards, writes }, hasRead] of parts) {
     const conditioned = new Set(guards.filter(isCondition).map(({ key }) => key));
@@ -57,6 +60,7 @@ export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][])
         const moves = write.kind === 'place' && (write.moveOnly || write.where !== 'last');
         const named = [write.element];
         if (write.kind === 'place') named.push(['first', 'last'].includes(write.where) ? write.where : write.anchor);
+        (lists ??= new Set()).add(entry);
         mark(entry, moves && hasRead(write.key) ? 'checks' : 'commutes');
         for (const each of named) mark(entry + AFTER_KEY + each, moves ? 'alone' : 'commutes');
       } else if (write.kind === 'add') {
@@ -71,21 +75,27 @@ export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][])
       }
     }
   }
-  return { modes, isBlind };
+  return { modes, isBlind, lists };
 }
+
+const updates = (mode: Mode): boolean => mode === 'commutes' || mode === 'checks';
+const both = (one: Mode, other: Mode): Mode =>
+  one === other ? one : updates(one) && updates(other) ? 'checks' : 'alone';
 
 /**
  * Returns those marks of a rerun by which its call is ordered. They are the entries by which it was ordered before, and those that it
  * overwrites unread beside all that its first run wrote. Any other is one that it has picked by what it has read, as a move picks an empty slot.
+ * Each element of a list counts as an entry.
  */
-export function marksOfRerun({ modes, isBlind }: Marks, first: Marks, former: Marks): Marks {
+export function marksOfRerun({ modes, isBlind, lists }: Marks, first: Marks, former: Marks): Marks {
   const hasAllOfFirst = [...first.modes.keys()].every((name) => modes.has(entryIn(name)));
   const added = new Set<string>();
   for (const [name, mode] of hasAllOfFirst ? modes : [])
     if (mode === 'overwrites' && modes.get(entryIn(name)) !== 'checks') added.add(entryIn(name));
   const kept = new Map<string, Mode>();
   for (const [name, mode] of modes) {
-    if (!former.modes.has(entryIn(name)) && !added.has(entryIn(name))) continue;
+    const entry = lists?.has(entryIn(name)) ? name : entryIn(name);
+    if (!former.modes.has(entry) && !added.has(entry)) continue;
     // An update that reads only when it runs again still writes just its fields.
     kept.set(name, mode === 'checks' && former.modes.get(name) === 'commutes' ? 'commutes' : mode);
   }

@@ -220,7 +220,11 @@ export class WriteOrder {
   #sit(place: Place, marks: Marks): void {
     if (areAlike(marks, place.marks)) return;
     const { number, seats: former } = place;
-    for (const seat of former) seat.line.delete(seat);
+    let linkedIn: Set<Line> | undefined;
+    for (const seat of former) {
+      seat.line.delete(seat);
+      if (seat.hasBeenLink && marks.modes.size > 0) (linkedIn ??= new Set()).add(seat.line);
+    }
     place.marks = marks;
     place.seats = Array.from(marks.modes, ([name, mode]) => {
       const line = entryOf(this.#lines, name, () => new Line(name));
@@ -230,7 +234,8 @@ export class WriteOrder {
         line,
         mode,
         isBlindOverwrite: marks.isBlind && mode === 'overwrites',
-        hasBeenLink: false,
+        // A seat that commutes with nothing can still be passed only by links.
+        hasBeenLink: !commutes(mode) && linkedIn?.has(line) === true,
       };
       line.add(seat);
       return seat;

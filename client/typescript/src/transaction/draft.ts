@@ -1,6 +1,6 @@
 import type { Moment } from '../connection/moment.js';
 import { ShareDeletedError } from '../errors.js';
-import type { Key } from '../kernel/keys.js';
+import { contains, type Key } from '../kernel/keys.js';
 import { type Extracts, NOTHING } from '../remote/extracts.js';
 import type { Glimpses } from '../remote/glimpses.js';
 import { RemoteWriter } from '../remote/remote-writer.js';
@@ -10,7 +10,7 @@ import { Results } from '../compute/results.js';
 import type { Snapshot } from '../view/snapshot.js';
 import type { ReadContext } from '../view/read-context.js';
 import type { Part } from '../wire/attempt.js';
-import type { TransactionId } from '../wire/id.js';
+import { parseId, type TransactionId } from '../wire/id.js';
 import type { OtherForms } from './other-forms.js';
 import { Edits } from './edits.js';
 import { UnknownFields } from './unknown-fields.js';
@@ -187,6 +187,15 @@ export class Draft extends TrackedReads implements Transaction {
   deletedShareOf(parts: readonly Part[]): string | undefined {
     const isUsed = (id: number) => parts.some(({ share }) => share === id);
     return [...this.writers.values()].find(({ base }) => base.identity.isDeleted && isUsed(base.id))?.base.name;
+  }
+
+  /** How long ago the commit began whose doubt has stopped the run. */
+  get doubtsAgeMs(): number {
+    const { base, doubtful } = this.inDoubt!;
+    const births = base.doubts
+      .filter(({ id, spans }) => id !== '' && spans.some((span) => contains(span, doubtful!)))
+      .map(({ id }) => parseId(id).birth);
+    return (this.time - Math.min(this.time, ...births)) / 1000;
   }
 
   get lacksRemoteObjects(): boolean {

@@ -16,12 +16,15 @@ export interface Member {
   readonly onMoved: () => void;
   /** The time of the last commit that it has waited for. */
   after: number;
+  /** Whether it waits for the runs of earlier calls, and until when. */
+  awaitsRuns: boolean;
+  patientUntilMs: number;
 }
 
 /**
  * Has calls wait as the `WriteOrder` demands, and wakes them.
  *
- * A call also waits for the first whole runs of earlier calls, whose writes are unknown until then, unless those are stuck. That only spares
+ * A call also waits for the first whole runs of earlier calls, whose writes are unknown until then, unless those have met an outage. That only spares
  * them a refusal. It waits only for earlier calls, and holds nothing else meanwhile, so there is no deadlock.
  */
 export class OrderWaits {
@@ -38,15 +41,27 @@ export class OrderWaits {
   begin(onMoved: () => void): Member {
     const place = this.#order.begin(onMoved);
     this.#unrun.add(place);
-    return { place, onMoved, after: 0 };
+    return { place, onMoved, after: 0, awaitsRuns: true, patientUntilMs: Infinity };
   }
 
   /** Tells whether the call need not wait. If it must, it is told when that may have changed. */
   isClear(member: Member): boolean {
     const { place } = member;
-    const earlier = place.seats.length > 0 && (this.#unrun.before(place.number) ?? this.#order.blockerOf(place)?.place);
+    const earlier = place.seats.length > 0 && (this.#awaitedRunOf(member) ?? this.#order.blockerOf(place)?.place);
     if (earlier) entryOf(this.#waiters, earlier, () => new Set()).add(member);
     return !earlier;
+  }
+
+  /** Lets the call pass the runs of earlier ones, once it has spent half of its remaining time on those. */
+  reviewEarlierRuns(member: Member, leftMs: number): void {
+    if (!this.#awaitedRunOf(member)) return;
+    const nowMs = performance.now();
+    member.patientUntilMs = Math.min(member.patientUntilMs, nowMs + leftMs / 2);
+    member.awaitsRuns = nowMs < member.patientUntilMs;
+  }
+
+  #awaitedRunOf({ place, awaitsRuns }: Member): Place | undefined {
+    return awaitsRuns ? this.#unrun.before(place.number) : undefined;
   }
 
   isOvertaken({ place }: Member): boolean {
@@ -76,9 +91,10 @@ export class OrderWaits {
   }
 
   onRunCutShort({ place }: Member, { remoteWriters, inDoubt }: Draft): void {
-    const entries = remoteWriters.flatMap(({ need, base }) =>
-      need?.selection.limit === 1 ? entryName(base.name, need.selection.from) : [],
-    );
+    const entries = remoteWriters.flatMap(({ need, aim, base }) => {
+      const keys = need ? [aim, need.selection.limit === 1 ? need.selection.from : undefined] : [];
+      return keys.flatMap((key) => (key === undefined ? [] : entryName(base.name, key)));
+    });
     if (inDoubt) entries.push(entryName(inDoubt.base.name, inDoubt.doubtful!));
     this.#order.onRunStoppedAt(place, entries);
   }

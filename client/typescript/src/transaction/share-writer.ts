@@ -63,6 +63,9 @@ export class ShareWriter extends ShareReader {
     return this.#rangesRead.length === 0 && this.#keysRead.size <= FEW_KEYS ? [...this.#keysRead] : undefined;
   }
 
+  /** The key that the body has last begun to write. A run may be cut short before it has. */
+  aim: Key | undefined;
+
   /** In a share that is not open, fetches a key that shows a collection's type. That is no read, and makes no conflict. */
   loadSampleOf?(prefix: Key): void;
 
