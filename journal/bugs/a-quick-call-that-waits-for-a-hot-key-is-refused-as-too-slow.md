@@ -8,6 +8,6 @@ Reports: a tester. Harm: broken promise. State: fixed.
 
 **Cause.** A run on an unopened share is cut short when what it has fetched is stale, so its writes stay unknown. The wait for its turn then counted as the time of a slow body, and after 250 ms the later call went ahead.
 
-**Fix.** A body's 250 ms count for each run. Fetches, turns and lines have 3 s in all, as fetches had. A queue that is longer than that can still refuse such a call. TypeScript has another rule, and was not tried.
+**Fix.** A body's 250 ms count for each run. Fetches, turns and lines got 3 s in all, until [one rule for all waits](a-rolling-upgrade-refuses-a-few-overlapping-writes.md) replaced that.
 
 **Test.** `BacklogsBesideOthersTest.aCallThatAwaitsItsTurnInAnUnopenedShareIsNotTakenForASlowBody`.

@@ -1,15 +1,15 @@
-# An update whose fetch is held up is refused
+# An update whose fetch was held up was refused
 
-Reports: a tester. Harm: broken promise. State: open.
+Reports: a tester. Harm: broken promise. State: fixed.
 
 **Found by** the tester of the new order of writes, in a test that had become weaker.
 
-**For users.** In TypeScript, an update of a share that is not open can be refused as `tooSlow` if its first fetch is held up for a second while a later call writes the same entry, which then keeps the later value.
+**How it showed.** In TypeScript, two updates of one field in an unopened share overlapped, and the first one's fetch was held for a second. The second committed, and the first was refused. On 0.6.0 both committed in order.
 
-**How it showed.** Two updates of one field overlapped, and the first one's fetch was held for a second. The second committed, and the first was refused. On 0.6.0 both committed in order.
+**Cause.** The first run was stopped to fetch a sample of the map's keys, and took its seat at that sample. Its leader answered other questions, so later calls took it for stuck.
 
-**Cause.** By reading, the first run is stopped before the order knows its entry, and later calls wait for such a run only briefly. Release 0.6.0 had a line for the whole collection, which the new rule dropped.
+**Fix.** A run that a fetch stops also takes a seat at the entry that it was about to write. Later writes of that entry then wait for as long as it takes.
 
-**What a fix takes.** The stopped run needs a seat at the entry that it was about to update. That has not been tried.
+**Cost.** None that we could measure.
 
-**Test.** "And the one whose fetch is held up commits too" in `write-order.test.ts` is expected to fail.
+**Test.** "And the one whose fetch is held up commits too" in `write-order.test.ts`, which failed without the fix.

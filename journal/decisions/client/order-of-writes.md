@@ -28,6 +28,18 @@ These are the changes to the review's prototype.
 - **A list is ordered by elements and anchors.** As one entry, it [refused backlogs](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md).
 - **A slow call that has lost keeps its place.** Giving it up would now mean a refusal whenever its own thread writes the entry too.
 
+## How long to wait for an earlier run
+
+An earlier call whose first run was cut short may yet write anything. Passing it risks its refusal, and waiting delays every write of the thread. At first each kind of wait had its own limit, and [failovers outlasted those](../../bugs/a-rolling-upgrade-refuses-a-few-overlapping-writes.md).
+
+| Option | Verdict |
+|---|---|
+| Wait until the earlier call ends | One old doubt would fail the writes to healthy shares, against promise 35 |
+| 3 s for every wait | A recorded run had overlapping calls that took 4.2 s behind a hot key. A later call with a short deadline fails |
+| Run the body on the value before the doubt, to learn its writes | The body would see a state that never was |
+| Remember that a wait has lately been outlasted | It needs more state, and a single call behind an old doubt still holds the others up. It was not built |
+| **Half of the later call's remaining time, unless the earlier has met an outage** | Chosen. A doubt's id tells its age, so an old one costs no wait |
+
 ## Chains
 
 The rule first let blind overwrites pass each other while a later one was held back to overwrite them. If that one failed, [the entry ended out of order](../../bugs/a-backlog-whose-last-call-fails-ends-out-of-order.md).
