@@ -323,6 +323,9 @@ public final class WriteMarks {
     }
 
     private void mark(Name name, Mode mode) {
-        modes.merge(name, mode, (one, other) -> one == other ? one : one.updates() && other.updates() ? Mode.CHECKS : Mode.ALONE);
+        modes.merge(
+                name,
+                mode,
+                (one, other) -> one == other ? one : one.updates() && other.updates() ? Mode.CHECKS : Mode.ALONE);
     }
 }

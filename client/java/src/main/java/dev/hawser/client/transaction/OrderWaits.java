@@ -264,7 +264,8 @@ final class OrderWaits {
         private void reviewRun(long nowMicros) {
             Call reviewed = Objects.requireNonNull(call);
             if (reviewed.isRunning()) {
-                long gapMicros = runMicros == NOT_SEEN ? 0 : Math.min(nowMicros - reviewedAtMicros, tuning.sweepMicros());
+                long gapMicros =
+                        runMicros == NOT_SEEN ? 0 : Math.min(nowMicros - reviewedAtMicros, tuning.sweepMicros());
                 runMicros = Math.max(0, runMicros) + gapMicros;
             }
             reviewedAtMicros = nowMicros;

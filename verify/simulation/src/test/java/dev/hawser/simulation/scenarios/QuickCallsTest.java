@@ -131,8 +131,7 @@ class QuickCallsTest {
             case READS_OWN -> own.get(tx, "mine");
             case PUTS_ANOTHER -> other.put(tx, "another", 1);
             case PUTS_ONE_FOR_EACH_RUN -> other.put(tx, "run" + tx.attempt(), 1);
-            case MOVES_WHAT_IT_READS ->
-            {
+            case MOVES_WHAT_IT_READS -> {
                 long job = busy.counter("hot").get(tx) % JOBS;
                 busy.list("jobs", String.class).moveAfter(tx, "job" + job, "anchor" + job);
             }
