@@ -720,7 +720,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [While a once-restored cluster is upgraded, no consumer and no continuous backup can be begun](a-restored-cluster-makes-no-consumer-during-its-upgrade.md) | issue 78 | broken promise | fixed |
 | [A group's return makes a gateway copy shares for nobody](a-returning-group-makes-needless-copies.md) | none | broken promise | fixed |
 | [A rollback to an older release's chart can stop a ready server while another is down](a-rollback-to-the-last-release-skips-the-charts-check.md) | issue 78 | broken promise | open, without a test |
-| [A few overlapping writes were refused as too slow in a rolling upgrade](a-rolling-upgrade-refuses-a-few-overlapping-writes.md) | two testers | broken promise | open, without a test |
+| [Quick overlapping writes were refused as too slow](a-rolling-upgrade-refuses-a-few-overlapping-writes.md) | three testers | broken promise | fixed |
 | [A running import lapses after its server restarts](a-running-import-lapses-after-its-server-restarts.md) | none | broken promise | fixed |
 | [A second panel on an unavailable share takes the page down](a-second-panel-on-an-unavailable-share.md) | none | broken promise | fixed |
 | [A seed of the simulation depended on the seeds before it](a-seed-depends-on-the-seeds-before-it.md) | K30, K32 | broken promise | fixed |
@@ -800,7 +800,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An update of their own records made blind writers abort each other](an-update-of-an-own-record-makes-blind-writers-abort.md) | a tester | broken promise | fixed |
 | [An update stored an added field at its default](an-update-stores-an-added-field-at-its-default.md) | none | broken promise | fixed |
 | [A computed update threw a bare `SyntaxError`](an-update-throws-a-bare-syntax-error.md) | a tester | broken promise | fixed |
-| [An update whose fetch is held up is refused](an-update-whose-fetch-is-held-up-is-refused.md) | a tester | broken promise | open |
+| [An update whose fetch was held up was refused](an-update-whose-fetch-is-held-up-is-refused.md) | a tester | broken promise | fixed |
 | [An upgrade can fill a cluster that has very many tiny shares](an-upgrade-fills-a-cluster-of-tiny-shares.md) | none | broken promise | fixed |
 | [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
