@@ -142,6 +142,18 @@ test('a slow spell costs time, and nothing is refused', async () => {
   expect(cluster.count('committed')).toBe(2100);
 });
 
+test.each([
+  [2, 8],
+  [3, 20],
+])('nor is anything while %i of four calls are served for %i s, as all can meet their deadlines', async (served, seconds) => {
+  const cluster = await slowCluster();
+  await cluster.offer(4, 3, 8);
+  await cluster.offer(4, seconds, served);
+  await cluster.offer(4, 8, 10);
+
+  expect(cluster.count('committed')).toBe(200 * (11 + seconds));
+});
+
 test('refusals say when to try again, and stop with the overload', async () => {
   const cluster = await slowCluster();
   await cluster.offer(2, 2);

@@ -7,6 +7,8 @@ const SURGE_PERIODS = 12;
 const HORIZON_PERIODS = 2 * PERIODS;
 /** Callers that try again after a pause show only if the queue takes all for longer than that. So a first cut has to be earned anew. */
 const LAPSE_PERIODS = 4 * PERIODS;
+/** A busy host withholds its cores for up to a minute. The best rate is remembered for between one and two such spans. */
+const USUAL_PERIODS = 10 * PERIODS;
 /** Growth that is over so many times that of the time before it is a burst. */
 const EVENNESS = 3;
 const SURGE_FACTOR = 1.2;
@@ -40,8 +42,11 @@ export class Growth {
   #length = 0;
   #overloadedUntilMs = -Infinity;
   #lapsesAtMs = 0;
+  #wasSurge = false;
+  /** The best rate within the span that has this number, and within the one before. */
+  #usual = { span: 0, perMs: 0, perMsBefore: 0 };
 
-  /** Whether it has lately been cut, so that little growth is enough for the next cut. */
+  /** Whether it has lately been cut in a surge, so that little growth is enough for the next cut. */
   get isOverloaded(): boolean {
     return performance.now() < this.#overloadedUntilMs;
   }
@@ -65,26 +70,34 @@ export class Growth {
     this.#periods[0]!.longest = Math.max(this.#periods[0]!.longest, length);
   }
 
-  /** Tells whether calls have for three seconds been coming clearly faster than this. */
+  /** Tells whether calls have for three seconds been coming clearly faster than any rate that it has lately been given here. */
   outruns(perMs: number): boolean {
+    const span = Math.floor(this.#periodStartMs / (USUAL_PERIODS * PERIOD_MS));
+    if (span !== this.#usual.span)
+      this.#usual = { span, perMs: 0, perMsBefore: span === this.#usual.span + 1 ? this.#usual.perMs : 0 };
+    this.#usual.perMs = Math.max(this.#usual.perMs, perMs);
     if (this.#periods.length <= SURGE_PERIODS) return false;
     const came = Math.max(0, this.#grew(SURGE_PERIODS, 0) + this.#servedIn(SURGE_PERIODS, 0));
-    return came - 2 * Math.sqrt(came) > SURGE_FACTOR * perMs * SURGE_PERIODS * PERIOD_MS;
+    const bestPerMs = Math.max(this.#usual.perMs, this.#usual.perMsBefore);
+    return came - 2 * Math.sqrt(came) > SURGE_FACTOR * bestPerMs * SURGE_PERIODS * PERIOD_MS;
   }
 
   /** Returns the wait for which the queue is on course if it is to be cut now, and else 0. Calls that can wait for so long should stay. */
   waitMsIfToBeCut(isSurge: boolean): number {
     const hasBeenAsLong = ({ longest }: Period, back: number) => longest > this.#length - (back > 1 ? 1 : 0);
     if (this.#periods.slice(0, SURGE_PERIODS + 1).some(hasBeenAsLong)) return 0;
+    this.#wasSurge = isSurge;
     let waitMs = 0;
     if (this.isOverloaded) {
       for (let span = 2; span < this.#periods.length; span += 2)
         if (this.#isGrowing(span)) waitMs = Math.max(waitMs, this.#courseMs(span) / FOR_WAITING);
-    } else {
+    } else if (isSurge) {
       waitMs = Math.max(
-        isSurge ? this.#courseMsIfThroughout(SURGE_PERIODS, 2) : 0,
-        this.#courseMsIfThroughout(PERIODS, 3),
+        this.#courseMsIfThroughout(SURGE_PERIODS, 2, HORIZON_PERIODS),
+        this.#courseMsIfThroughout(PERIODS, 3, HORIZON_PERIODS),
       );
+    } else {
+      waitMs = this.#courseMsIfThroughout(PERIODS, 3, 0);
     }
     return waitMs > USUAL_DEADLINE_MS ? waitMs : 0;
   }
@@ -92,12 +105,13 @@ export class Growth {
   onCut(): void {
     const nowMs = performance.now();
     this.#periods = [];
+    if (!this.#wasSurge && !this.isOverloaded) return;
     if (!this.isOverloaded) this.#lapsesAtMs = nowMs + LAPSE_PERIODS * PERIOD_MS;
     this.#overloadedUntilMs = Math.min(this.#lapsesAtMs, nowMs + PERIODS * PERIOD_MS);
   }
 
   /** Shorter trouble leaves one end of so many periods calm. So both ends must have grown, and the course goes by the better one. */
-  #courseMsIfThroughout(span: number, deviations: number): number {
+  #courseMsIfThroughout(span: number, deviations: number, horizonPeriods: number): number {
     const [half, end] = [span / 2, Math.floor(span / 5)];
     const grewThroughout =
       this.#periods.length > span &&
@@ -109,7 +123,7 @@ export class Growth {
       this.#servedIn(half, 0) > 0 &&
       this.#servedIn(half, 0) <= PICKING_UP_FACTOR * this.#servedIn(span, half);
     if (!grewThroughout) return 0;
-    const toCome = (Math.min(this.#grew(span, span - end), this.#grew(end, 0)) * HORIZON_PERIODS) / end;
+    const toCome = (Math.min(this.#grew(span, span - end), this.#grew(end, 0)) * horizonPeriods) / end;
     const servedAtAnEnd = Math.max(1, this.#servedIn(span, span - end), this.#servedIn(end, 0));
     return Math.min(this.#courseMs(span), ((this.#length + toCome) * end * PERIOD_MS) / servedAtAnEnd);
   }

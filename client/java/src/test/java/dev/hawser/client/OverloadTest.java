@@ -242,6 +242,40 @@ class OverloadTest extends ClientStory {
         assertThat(committed).isEqualTo(started);
     }
 
+    /** The queue grows all the while, and its longest wait is about eight seconds. */
+    @ParameterizedTest
+    @CsvSource({"4, 8", "5, 12", "6, 20", "7, 40"})
+    void aLongSlowSpellRefusesNothingWhileTheCallsCanMeetTheirDeadlines(int servedOfEight, int seconds) {
+        gateway.keepsViewFresh = true;
+        run(3, () -> start(8));
+        capacityPerStep = servedOfEight;
+        run(seconds, () -> start(8));
+        capacityPerStep = 2 * CAPACITY_PER_STEP;
+        run(8, () -> start(8));
+
+        assertThat(failed).isEmpty();
+        assertThat(committed).isEqualTo(started);
+    }
+
+    @Test
+    void norDoesAShortOneThatFollowsASpellWhichWasTooLong() {
+        gateway.keepsViewFresh = true;
+        run(2, () -> start(5));
+        capacityPerStep = 2;
+        run(8, () -> start(5));
+        capacityPerStep = CAPACITY_PER_STEP;
+        run(2, () -> start(5));
+        assertThat(failed).isNotEmpty();
+
+        failed.clear();
+        capacityPerStep = 2;
+        run(2, () -> start(5));
+        capacityPerStep = CAPACITY_PER_STEP;
+        run(4, () -> start(5));
+
+        assertThat(failed).isEmpty();
+    }
+
     /** The cluster could serve twice as much all the while. */
     @ParameterizedTest
     @ValueSource(ints = {200, 400, 800})

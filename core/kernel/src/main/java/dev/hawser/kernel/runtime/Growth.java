@@ -6,9 +6,12 @@ import java.util.Arrays;
  * Tells an overload from a burst, a stall and callers that try again: <b>only an overload keeps a queue growing.</b> Such a queue is
  * <i>cut</i> short at one stroke, and takes every call between the strokes (journal/decisions/client/cutting-a-growing-queue.md).
  *
- * <p>The first cut needs growth throughout a slow spell, or throughout three seconds of a <i>surge</i>, in which far more calls come than have
- * lately been served. For a slow spell after a cut, any growth that is beyond chance will do. In each case the queue must be at its longest,
+ * <p>In a <i>surge</i>, far more calls come than have been served at any time in the last minute. The first cut then needs growth throughout
+ * three seconds or more. For a slow spell after it, any growth that is beyond chance will do. In each case the queue must be at its longest,
  * and on course for a wait that no call can afford. Callers that try again stop coming once they are let in, so their growth fades, and is not.
+ *
+ * <p>Without a surge it is the service that has fallen, and that may be back at any moment. So no course is drawn. The queue must have grown
+ * throughout a slow spell, and its wait must be too long already.
  */
 public final class Growth {
     /** A slow spell has so many periods. */
@@ -21,6 +24,9 @@ public final class Growth {
 
     /** Callers that try again after a pause show only if the queue takes all for longer than that. So a first cut has to be earned anew. */
     private static final int LAPSE_PERIODS = 4 * PERIODS;
+
+    /** A busy host withholds its cores for up to a minute. The best rate is remembered for between one and two such spans. */
+    private static final int USUAL_PERIODS = 10 * PERIODS;
 
     /** Growth that is over so many times that of the time before it is a burst. */
     private static final int EVENNESS = 3;
@@ -48,6 +54,13 @@ public final class Growth {
     private long overloadedUntilMicros = Long.MIN_VALUE;
     private long lapsesAtMicros;
     private boolean hasJudgedPeriod;
+    private boolean wasSurge;
+
+    /** The most that has been served in a surge's time: within the span that has this number, and within the one before. */
+    private long usualSpan;
+
+    private int mostServed;
+    private int mostServedBefore;
 
     /** Starts on a queue that may be slow for so long without that being believed, and whose calls usually have this deadline. */
     public Growth(long slowSpellMicros, long deadlineMicros) {
@@ -91,18 +104,25 @@ public final class Growth {
         hasJudgedPeriod = false;
     }
 
-    /** Tells whether it has lately been cut, so that little growth is enough for the next cut. */
+    /** Tells whether it has lately been cut in a surge, so that little growth is enough for the next cut. */
     public boolean isOverloaded(long nowMicros) {
         return nowMicros < overloadedUntilMicros;
     }
 
-    /** Tells whether calls have for three seconds been coming clearly faster than the forecast's queue has lately served them. */
+    /** Tells whether calls have for three seconds been coming clearly faster than the forecast's queue has served them at its best. */
     public boolean outruns(WaitForecast forecast) {
+        long span = Math.floorDiv(periodStartMicros, USUAL_PERIODS * periodMicros);
+        if (span != usualSpan) {
+            mostServedBefore = span == usualSpan + 1 ? mostServed : 0;
+            mostServed = 0;
+            usualSpan = span;
+        }
+        mostServed = Math.max(mostServed, forecast.servedIn(SURGE_PERIODS * periodMicros));
         if (periods < SURGE_PERIODS) {
             return false;
         }
         long came = Math.max(0, grew(SURGE_PERIODS, 0) + served(SURGE_PERIODS, 0));
-        return came - 2 * Math.sqrt((double) came) > SURGE_FACTOR * forecast.servedIn(SURGE_PERIODS * periodMicros);
+        return came - 2 * Math.sqrt((double) came) > SURGE_FACTOR * Math.max(mostServed, mostServedBefore);
     }
 
     /** Returns the wait for which the queue is on course if it is to be cut now, and else 0. Calls that can wait for so long should stay. */
@@ -110,14 +130,18 @@ public final class Growth {
         if (hasJudgedPeriod || length == 0 || !isAtItsLongest()) {
             return 0;
         }
+        wasSurge = isSurge;
         long waitMicros = 0;
         if (isOverloaded(nowMicros)) {
             for (int span = 2; span <= periods; span += 2) {
                 waitMicros = Math.max(waitMicros, WaitForecast.withLastThird(courseMicrosIfGrowing(span)));
             }
-        } else {
+        } else if (isSurge) {
             waitMicros = Math.max(
-                    isSurge ? courseMicrosIfThroughout(SURGE_PERIODS, 2) : 0, courseMicrosIfThroughout(PERIODS, 3));
+                    courseMicrosIfThroughout(SURGE_PERIODS, 2, HORIZON_PERIODS),
+                    courseMicrosIfThroughout(PERIODS, 3, HORIZON_PERIODS));
+        } else {
+            waitMicros = courseMicrosIfThroughout(PERIODS, 3, 0);
         }
         return waitMicros > deadlineMicros ? waitMicros : 0;
     }
@@ -134,8 +158,8 @@ public final class Growth {
     /** Hears that the calls have been looked through for a cut. If all could wait, they are left alone for the rest of the period. */
     public void onCut(long nowMicros, boolean hasRefusedAny) {
         hasJudgedPeriod = true;
-        if (hasRefusedAny) {
-            periods = -1;
+        periods = hasRefusedAny ? -1 : periods;
+        if (hasRefusedAny && (wasSurge || isOverloaded(nowMicros))) {
             lapsesAtMicros = isOverloaded(nowMicros) ? lapsesAtMicros : nowMicros + LAPSE_PERIODS * periodMicros;
             overloadedUntilMicros = Math.min(lapsesAtMicros, nowMicros + PERIODS * periodMicros);
         }
@@ -145,7 +169,7 @@ public final class Growth {
      * Returns the course if it has grown throughout so many periods, and the service is not picking up. Shorter trouble leaves one end of them
      * calm, so both ends must have grown by so many deviations, and the course goes by the better one.
      */
-    private long courseMicrosIfThroughout(int span, int deviations) {
+    private long courseMicrosIfThroughout(int span, int deviations, int horizonPeriods) {
         int half = span / 2;
         int end = span / 5;
         if (periods < span
@@ -158,7 +182,7 @@ public final class Growth {
                 || served(half, 0) > PICKING_UP_FACTOR * served(span, half)) {
             return 0;
         }
-        long toCome = Math.min(grew(span, span - end), grew(end, 0)) * HORIZON_PERIODS / end;
+        long toCome = Math.min(grew(span, span - end), grew(end, 0)) * horizonPeriods / end;
         long servedAtAnEnd = Math.max(1, Math.max(served(span, span - end), served(end, 0)));
         return Math.min(courseMicros(span), (length + toCome) * end * periodMicros / servedAtAnEnd);
     }

@@ -78,6 +78,24 @@ class GrowthTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {7, 20, 60, 400})
+    void norDoesASlowSpellOfUpToAMinuteWhileItsWaitIsUnderSevenSeconds(int capacity) {
+        int cut = 0;
+        for (int seed = 1; seed <= SEEDS; seed++) {
+            var queue = new Queue(seed, capacity);
+            queue.run(10_000 + queue.random.nextInt(120_000), 0.8, 1);
+            double service = 0.2 + 0.55 * queue.random.nextDouble();
+            for (int tenths = 0; tenths < 600 && queue.length < 7 * service * capacity; tenths++) {
+                queue.run(100, 0.8, service);
+            }
+            queue.run(15_000, 0.8, 1);
+            cut += Math.min(1, queue.cuts);
+        }
+
+        assertThat(cut).isLessThanOrEqualTo(SEEDS / 1_000);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {60, 400})
     void twiceTheCapacityLeavesAShortQueue(int capacity) {
         long left = 0;
