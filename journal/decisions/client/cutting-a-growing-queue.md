@@ -1,6 +1,6 @@
 # Cutting a queue that keeps growing
 
-**Status: current.** It comes before the rule of [refusing-by-the-queue](refusing-by-the-queue.md), which stays for queues that do not grow, and settles [the options for shedding](what-a-queued-turn-costs.md#shedding).
+**Status: current,** but without a surge [no course is drawn any more](../../bugs/a-slow-spell-has-calls-cut-that-had-time.md). [Later runs](../../bugs/an-overload-costs-more-than-before.md) were worse than those below. It comes before the rule of [refusing-by-the-queue](refusing-by-the-queue.md), which stays for queues that do not grow, and settles [the options for shedding](what-a-queued-turn-costs.md#shedding).
 
 ## The problem
 
