@@ -22,6 +22,7 @@ Reports: none. Harm: broken promise. State: fixed.
 In each, some calls committed only after 8.8 s or more, so what still fails there is refused by [the deadline's rule](../decisions/client/a-burst-only-waits.md).
 
 **Cost.** A cluster that has become too slow for its usual load keeps up to a deadline's work waiting for one to two minutes, as in 0.6.0. So does an overload of a process that has lately got through more, with cheaper calls. A sweep makes one more comparison.
+One run of the overload on four cores then kept 75% and was normal after 2.8 s, which is within the spread of [those before](an-overload-costs-more-than-before.md).
 A raised load that lasts over 3 s is still cut, as is a stall within 6.5 s of that. Until it ends, nothing tells it from an overload.
 
 **Test.** `OverloadTest.aLongSlowSpellRefusesNothingWhileTheCallsCanMeetTheirDeadlines`, `norDoesAShortOneThatFollowsASpellWhichWasTooLong`, the drawn spells of `GrowthTest.norDoesASlowSpellOfUpToAMinute…`, and "nor is anything in a longer one" in `overload.test.ts`. Each failed without the fix.
