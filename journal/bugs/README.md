@@ -740,6 +740,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow leader keeps its groups while the other stores are busier](a-slow-leader-stays-beside-busy-servers.md) | none | broken promise | fixed |
 | [A slow name lookup outlasts Python's deadline](a-slow-name-lookup-outlasts-pythons-deadline.md) | issue 77 | broken promise | fixed |
 | [A page that renders slowly falls behind, and its commits starve](a-slow-page-falls-behind.md) | T5 | broken promise | fixed |
+| [A long slow spell has calls cut that would have met their deadlines](a-slow-spell-has-calls-cut-that-had-time.md) | none | broken promise | fixed |
 | [A store that is too slow to catch up stalls some calls for a second](a-slow-store-stalls-calls.md) | none | broken promise | fixed |
 | [A small HTTP page read the history again and again](a-small-http-page-rereads-the-history.md) | none | broken promise | fixed |
 | [A sole server spoils its damaged folder](a-sole-server-spoils-its-damaged-folder.md) | none | broken promise | fixed |
@@ -792,7 +793,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slow spell that was long over turned a conflict into an overload](an-old-slow-spell-hides-a-conflict.md) | none | broken promise | fixed |
 | [A failed open of several shares takes the last shares from a process](an-open-of-several-takes-all-shares.md) | none | broken promise | fixed |
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
-| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | fixed |
+| [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | open, without a test |
 | [Calls that ran out of time on an overloaded entry were aborted as conflicts](an-overloaded-entry-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
 | [An undeployed web application stayed in memory](an-undeployed-application-stays-in-memory.md) | a rerun of earlier cases | broken promise | fixed |
 | [An unknown call blocks its entry while another group is lost](an-unknown-call-blocks-its-entry-while-another-group-is-lost.md) | a tester | broken promise | open |
