@@ -1,10 +1,8 @@
 # All budgets at once exceed a small heap
 
-Reports: none. Harm: crash. State: partly fixed.
+Reports: none. Harm: crash. State: fixed.
 
 **Found by** a developer, who sent every kind of request at once, each at its largest.
-
-**For users.** A server with both roles and a heap of 256 MB can run out of memory when crowds send the largest requests of many kinds at once.
 
 **How it showed.** About 160 callers did that for 25 s, over TCP, WebSocket and HTTP. A server of 256 MB ran out of memory in one of two runs. One of 512 MB survived three runs, the last with 55 MB more of objects. Small commits beside the crowd took from 14 s to over their deadline of 30 s, on four cores that the callers shared.
 Apart from [a long list](a-long-list-over-http-crashes-the-gateway.md), no kind did harm alone, and nor did messages of 31 MB to a heap of 900 MB.
@@ -19,10 +17,25 @@ The old and the new code agreed on 150,000 random values and 300,000 random puts
 
 **Cost.** A value's text is read three times, which was not timed. Bodies of many tiny writes get 429 sooner in a crowd. An element that a `$set` repeats must fit beside its twin. A put that drops several fields may be told of another one first.
 
-**What is left.** The budgets still need a common limit, which has not been tried. After this fix, 138 callers over TCP and WebSocket and one HTTP request exhausted a server of 256 MB in the only run. Three callers repeated each row of `LargestRequests` for 25 s. No dump was taken.
+**What was left.** After this fix, 138 callers over TCP and WebSocket and one HTTP request exhausted a server of 256 MB in the only run. Three callers repeated each row of `LargestRequests` for 25 s. No dump was taken.
 
 **At ten times the size.** We ran 22 kinds of work with 6,000 and with 60,000 items, or a fixed part of those: puts, deletes, guards, queues, lists, indexes, opens, fetches, the past, shares and leases. No time grew by more than tenfold. What the server allocated grew by 4 to 11 times, except with leases. There it grew twentyfold, and we did not find out why.
 
-**Test.** `FoldedChangesTest.aLargePatchStaysInTheEntries` and `ParsedBodyTest` hold the fixes. `AllBudgetsTest` is expected to fail. It shows the sum of the budgets, and not the crash, which depends on timing.
+**The second cause.** Three more dumps were taken, of which one needed only twelve callers that each opened a share and committed 4 MB. We had guessed that the budgets would fill them, but all budgets together held under 40 MB.
+Most was what admitted commits leave behind. Frames that fold a tail held 40 to 70 MB of keys, which counted half, as each key is in the map and again in its change. Frames under a second old kept up to 38 MB of replaced tails alive, which nothing counted. The log had 30 to 45 MB, most of it from the same free room that each budget took for its own.
 
-**Why no smaller number mends it.** On a heap of 256 MB, the budgets in that test add up to 270 MB, of which open shares have 125. Halving theirs would make the test pass. But a crowd of 138 callers hardly uses that budget, so the crash would stay, and we left the test failing.
+**The second fix.** A server has one `WorkAccount`, whose limit is what the data leaves of 65% of its heap. Each kind of work keeps its own limit for fairness, and must also find room in the account.
+The kinds are commits, turns and requests at the gateway, the leaders' work, unread replies, pages, lookups, arriving messages, unsent bytes, HTTP requests, open shares, folds, and the old copies of frames of any age. A log beyond its usual length lowers the limit, and gets only what the account leaves.
+Messages count twice, as they are copied on their way. Large work leaves an eighth to small work, and each kind may always hold what one request needs in a full heap, so none can stop another. A fold counts both copies of a key.
+
+| Heap of 256 MB, both roles, 20 to 25 s | Before | With the account alone | With weights and young frames |
+|---|---|---|---|
+| 117 callers of all kinds | out of memory after 21 s | lives | not run |
+| 30 callers that commit, open, narrow and ask for turns | out of memory after 7 s | lives | lives |
+| 12 callers that commit 4 MB | out of memory after 12 s | lives | not run |
+| Most that was live in eight dumps, with 30 callers that commit and open | not taken | 201 MB | 182 MB |
+
+**Its cost.** Each piece of work updates one more shared counter. With 54 callers of all kinds for 15 s, five large commits passed both before and after, and listings and admin requests, which reserve 1 MB each, about half as often. Small commits took the same 0.2 to 0.8 s.
+Open shares that take nearly all of the room now keep the largest commits out. The account bounds what is let in. A gateway's tails and a follower's log also grow by commits that other servers let in, and have their own limits for that.
+
+**Test.** `AllRequestsAtOnceTest` sends such crowds to a real server, and its second case ran out of memory without the fix. `AllBudgetsTest` fills the budgets of a hundred drawn heaps, and failed when they were not charged to the account. `FoldedChangesTest` and `ParsedBodyTest` hold the counts of folds and bodies.

@@ -33,7 +33,6 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.gateway.activity.ActivityReport;
 import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.server.memory.Heap;
-import dev.hawser.server.memory.MemoryBudget;
 import dev.hawser.server.peers.ClusterClock;
 import dev.hawser.server.peers.Courier;
 import dev.hawser.server.peers.Paths;
@@ -245,7 +244,7 @@ public final class Server {
                                 paths,
                                 catalog,
                                 settings.store(),
-                                new MemoryBudget(heap::roomForWork),
+                                heap.newWorkBudget(),
                                 heap,
                                 world.meters(),
                                 Objects.requireNonNull(history),
@@ -628,9 +627,9 @@ public final class Server {
                         stalledPercent);
     }
 
-    /** See {@link Heap#roomForArrivals}. Any thread may call it. */
-    public long roomForArrivals() {
-        return heap.roomForArrivals();
+    /** Returns the account of its heap, which any thread may use. */
+    public Heap heap() {
+        return heap;
     }
 
     private boolean isDiskWorking() {

@@ -14,6 +14,7 @@ import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.port.Lanes;
 import dev.hawser.server.host.port.Port;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.memory.Heap;
 import java.io.DataInputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -89,8 +90,7 @@ class LentMessagesOverTlsTest implements Link.Listener {
         new Port(
                 config,
                 loop,
-                new Port.Services(
-                        new NettyMesh(config, loop, tls), lanes, tls, true, Port.PATIENCE, () -> Long.MAX_VALUE));
+                new Port.Services(new NettyMesh(config, loop, tls), lanes, tls, true, Port.PATIENCE, Heap.boundless()));
         return security;
     }
 

@@ -14,6 +14,7 @@ import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.port.Lanes;
 import dev.hawser.server.host.port.Port;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.memory.Heap;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.DataInputStream;
@@ -61,8 +62,7 @@ class PeerCertificatesTest {
         var noLanes = new Lanes(List.of(), (lane, link) -> {
             throw new AssertionError();
         });
-        new Port(
-                config, loops.get(0), new Port.Services(mesh, noLanes, tls, true, Port.PATIENCE, () -> Long.MAX_VALUE));
+        new Port(config, loops.get(0), new Port.Services(mesh, noLanes, tls, true, Port.PATIENCE, Heap.boundless()));
     }
 
     @AfterEach

@@ -31,6 +31,9 @@ public interface StateMachine {
         return Long.MAX_VALUE;
     }
 
+    /** Hears how long its log has grown since the newest checkpoint. */
+    default void onLogLength(long bytes) {}
+
     /** Tells whether {@link #checkpoint} would be quick now. If not, one that is not urgent is put off. */
     default boolean mayCheckpoint() {
         return true;

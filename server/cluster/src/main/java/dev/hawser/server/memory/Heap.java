@@ -12,7 +12,8 @@ import java.util.function.ToLongFunction;
  *
  * <p>What must be kept is counted as <em>data</em>: the directory, objects, the gateway's copies of them, and <em>history</em>, which is the
  * outcomes and deletes that replicas must remember for a time. As data grows, ever more work is refused. What may be dropped, such as logs
- * and the tails of feeds, gets a fixed part of the heap, however many replicas share that. Work in progress gets a part of what the data leaves.
+ * and the tails of feeds, gets a fixed part of the heap, however many replicas share that. Work in progress gets a part of what the data leaves,
+ * which all its kinds share through one {@link WorkAccount}.
  *
  * <p>Data is counted, and not read off the collector. What a collector reports includes garbage that it has not got round
  * to, so it would refuse writes that fit, and go on refusing after a delete.
@@ -43,9 +44,6 @@ public final class Heap {
 
     /** On its way from a packet through a log and a feed into frames, a commit is in one heap up to eight times. It may take only half of a budget. */
     private static final int BUDGETS_IN_ROOM = 6;
-
-    /** A full cluster must still take deletes, and a write of the largest object. */
-    private static final long LEAST_WORK_BYTES = 4 << 20;
 
     /** Indexes that are being built may take the objects up to this. It is past full, as a restart must get back those that it had. */
     private static final int INDEXES_PERCENT = 60;
@@ -155,6 +153,8 @@ public final class Heap {
     private final boolean hasGateway;
     private final long bytesPerReplica;
     private final Map<Integer, Use> useByReplica = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> logBytesByReplica = new ConcurrentHashMap<>();
+    private final WorkAccount work = new WorkAccount();
     private volatile long gatewayBytes;
     private volatile long directoryBytes;
     private volatile Level clusterLevel = Level.ROOMY;
@@ -184,6 +184,12 @@ public final class Heap {
 
     public void forgetReplica(int group) {
         useByReplica.remove(group);
+        logBytesByReplica.remove(group);
+    }
+
+    /** Takes the length of a replica's log. What exceeds its usual room is taken from work in progress. */
+    public void noteLog(int group, long bytes) {
+        logBytesByReplica.put(group, bytes);
     }
 
     public void noteDirectory(long bytes) {
@@ -230,11 +236,38 @@ public final class Heap {
         return workBytes;
     }
 
+    public WorkAccount work() {
+        return work;
+    }
+
+    /** Makes the budget for one kind of work in progress. */
+    public MemoryBudget newWorkBudget() {
+        return new MemoryBudget(this::roomForWork, work.newPart(WorkAccount.LEAST_BYTES));
+    }
+
+    /** Makes the budget with which the gateway keeps track of which sessions hold which shares. */
+    public MemoryBudget newOpenSharesBudget() {
+        return new MemoryBudget(this::roomForOpenShares, work.newPartForLasting(part(LEAST_OPEN_SHARES_PERCENT)));
+    }
+
     /** Takes what the running servers have last said of their heaps, this one included. */
     public void shareWorkWith(List<Room> rooms) {
         long freeBytes = rooms.stream().mapToLong(Heap::freeForWork).min().orElse(Long.MAX_VALUE);
-        workBytes = Math.max(LEAST_WORK_BYTES, Math.min(MemoryBudget.MOST_BYTES, freeBytes / BUDGETS_IN_ROOM));
-        arrivingBytes = 2 * Math.max(LEAST_WORK_BYTES, freeForWork(room()) / BUDGETS_IN_ROOM);
+        workBytes = Math.max(WorkAccount.LEAST_BYTES, Math.min(MemoryBudget.MOST_BYTES, freeBytes / BUDGETS_IN_ROOM));
+        long ownFreeBytes = freeForWork(room());
+        arrivingBytes = 2 * Math.max(WorkAccount.LEAST_BYTES, ownFreeBytes / BUDGETS_IN_ROOM);
+        work.limitTo(Math.max(0, ownFreeBytes - longerLogBytes()));
+    }
+
+    /** Returns what the logs take beyond their fixed part, and beyond what is counted for them with the data. */
+    private long longerLogBytes() {
+        long bytes = 0;
+        for (Map.Entry<Integer, Use> replica : useByReplica.entrySet()) {
+            long dataBytes = replica.getValue().objectBytes + replica.getValue().historyBytes;
+            long usualBytes = roomForEachLog() + withLog(dataBytes) - dataBytes;
+            bytes += Math.max(0, logBytesByReplica.getOrDefault(replica.getKey(), 0L) - usualBytes);
+        }
+        return bytes;
     }
 
     /** Returns how much the clients' messages may take while they arrive. It is more than a commit may, so that most get a clear refusal. */
@@ -242,8 +275,7 @@ public final class Heap {
         return arrivingBytes;
     }
 
-    /** Returns how much the gateway may take to keep track of which sessions hold which shares. */
-    public long roomForOpenShares() {
+    private long roomForOpenShares() {
         return Math.max(part(LEAST_OPEN_SHARES_PERCENT), part(WORK_PERCENT) - report().dataBytes);
     }
 
@@ -258,7 +290,8 @@ public final class Heap {
 
     /** Returns how much longer a log may grow for a follower. All of a server's groups may have one, so they share the room by their sizes. */
     public long roomForLongerLog(int group) {
-        long freeBytes = Math.max(0, part(WORK_PERCENT) - roomForUnwrittenCommits() - report().dataBytes);
+        long freeBytes =
+                Math.max(0, part(WORK_PERCENT) - roomForUnwrittenCommits() - report().dataBytes - work.takenBytes());
         Use own = useByReplica.getOrDefault(group, new Use(0, 0, 0));
         double ownBytes = roomForEachLog() + own.objectBytes + own.historyBytes;
         double allBytes = part(LOGS_PERCENT) + sum(Use::objectBytes) + sum(Use::historyBytes);

@@ -25,19 +25,20 @@ public final class MemoryBudget {
     private static final int PARTS_FOR_OPTIONAL = 4;
 
     private final LongSupplier limitBytes;
+    private final WorkAccount.Part account;
     private final Map<Object, Held> heldByHolder = new HashMap<>();
-    private long takenBytes;
 
     private static final class Held {
         long bytes;
     }
 
     public MemoryBudget(long limitBytes) {
-        this(() -> limitBytes);
+        this(() -> limitBytes, WorkAccount.boundless());
     }
 
-    /** Makes a budget whose limit moves, as {@link Heap#roomForWork} does. */
-    public MemoryBudget(LongSupplier limitBytes) {
+    /** Makes a budget whose limit moves, as {@link Heap#roomForWork} does, and that also needs room in an account. */
+    public MemoryBudget(LongSupplier limitBytes, WorkAccount.Part account) {
+        this.account = account;
         this.limitBytes = limitBytes;
     }
 
@@ -45,8 +46,8 @@ public final class MemoryBudget {
         return limitBytes.getAsLong();
     }
 
-    public synchronized long takenBytes() {
-        return takenBytes;
+    public long takenBytes() {
+        return account.takenBytes();
     }
 
     /** Takes room for a piece of work, if the holder may have it. Holders are told apart by {@code equals}. */
@@ -68,7 +69,7 @@ public final class MemoryBudget {
         Held held = heldByHolder.get(holder);
         long ownBytes = (held == null ? 0 : held.bytes) + bytes;
         long mustLeaveBytes = Math.min(ownBytes, mostToLeaveBytes);
-        if (takenBytes + bytes + mustLeaveBytes > mostBytes) {
+        if (takenBytes() + bytes + mustLeaveBytes > mostBytes || !account.hasRoomFor(bytes, mostToLeaveBytes)) {
             return false;
         }
         add(holder, held, bytes);
@@ -77,7 +78,7 @@ public final class MemoryBudget {
 
     /** Takes room for work that a gateway has let in. The limit may have fallen since, so any size passes while nothing else is held. */
     public synchronized boolean tryTakeAdmitted(Object holder, long bytes) {
-        if (takenBytes > 0) {
+        if (takenBytes() > 0) {
             return tryTake(holder, bytes);
         }
         add(holder, heldByHolder.get(holder), bytes);
@@ -94,7 +95,7 @@ public final class MemoryBudget {
     private void add(Object holder, @Nullable Held known, long bytes) {
         Held held = known != null ? known : heldByHolder.computeIfAbsent(holder, unused -> new Held());
         held.bytes += bytes;
-        takenBytes += bytes;
+        account.add(bytes);
         if (held.bytes == 0) {
             heldByHolder.remove(holder);
         }

@@ -62,7 +62,7 @@ public final class Gateway {
                 heap,
                 !authenticator.equals(Authenticator.ALLOW_ALL));
         this.reception = new Reception(settings.maxSessions(), hub, catalog);
-        var openShares = new MemoryBudget(heap::roomForOpenShares);
+        var openShares = heap.newOpenSharesBudget();
         var shared = new Lane.Shared(
                 settings,
                 clock,
@@ -73,12 +73,13 @@ public final class Gateway {
                 new AccessLog(LoggerFactory.getLogger(AccessLog.class), meters, hubLoop::nowMicros),
                 hub,
                 reception,
-                new MemoryBudget(heap::roomForWork),
-                new OldCopies(() -> roomForOldCopies(settings, heap, openShares)),
+                heap.newWorkBudget(),
+                new OldCopies(
+                        () -> roomForOldCopies(settings, heap, openShares), heap.work(), leastForOldCopies(settings)),
                 heap,
-                new MemoryBudget(heap::roomForWork),
-                new MemoryBudget(heap::roomForWork),
-                new LookupRoom(heap::roomForWork),
+                heap.newWorkBudget(),
+                heap.newWorkBudget(),
+                new LookupRoom(heap::roomForWork, heap.work()),
                 openShares,
                 new SeniorReaders(),
                 new AtomicLong(),
@@ -187,8 +188,12 @@ public final class Gateway {
     private long roomForOldCopies(GatewaySettings settings, Heap heap, MemoryBudget openShares) {
         long mostBytes = settings.oldCopiesBytes();
         return Math.max(
-                mostBytes / 4,
+                leastForOldCopies(settings),
                 Math.min(mostBytes, heap.roomWithOldCopies() - hub.baseBytes() - openShares.takenBytes()));
+    }
+
+    private static long leastForOldCopies(GatewaySettings settings) {
+        return settings.oldCopiesBytes() / 4;
     }
 
     private GatewayReport reportOnHub() {

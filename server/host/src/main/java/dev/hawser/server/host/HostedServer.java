@@ -109,8 +109,7 @@ public final class HostedServer {
                 server.lanes().stream().map(NettyLoop.class::cast).toList(),
                 server::accept,
                 cluster -> server.catalog().predecessors().contains(cluster));
-        var services =
-                new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server::roomForArrivals);
+        var services = new Port.Services(world.mesh(), lanes, tls, security != null, Port.PATIENCE, server.heap());
         Port port = keep(opened, new Port(config, world.networkLoop(), services));
         if (tls != null) {
             warnOfExpiry(tls, world.networkLoop());

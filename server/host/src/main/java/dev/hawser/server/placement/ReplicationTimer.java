@@ -174,6 +174,11 @@ public final class ReplicationTimer implements StateMachine {
     }
 
     @Override
+    public void onLogLength(long bytes) {
+        machine.onLogLength(bytes);
+    }
+
+    @Override
     public long droppedBytes() {
         return machine.droppedBytes();
     }

@@ -10,6 +10,7 @@ import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.port.Lanes;
 import dev.hawser.server.host.port.Port;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.memory.Heap;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -46,8 +47,7 @@ public final class Endpoint implements AutoCloseable {
         mesh = new NettyMesh(config, loops.get(0), tls);
         loops.subList(1, 3).forEach(mesh::addLoop);
         var lanes = new Lanes(config.gateway() ? loops.subList(1, 3) : List.of(), (lane, link) -> new Echo(link));
-        port = new Port(
-                config, loops.get(0), new Port.Services(mesh, lanes, tls, false, patience, () -> Long.MAX_VALUE));
+        port = new Port(config, loops.get(0), new Port.Services(mesh, lanes, tls, false, patience, Heap.boundless()));
     }
 
     public String address() {

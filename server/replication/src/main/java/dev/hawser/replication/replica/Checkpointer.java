@@ -97,6 +97,7 @@ final class Checkpointer {
     }
 
     void writeIfDue() {
+        machine.onLogLength(logBytes());
         if (state == State.IDLE && isDue()) {
             state = State.QUEUED;
             appliedBytesWhenPutOff = Long.MAX_VALUE;

@@ -375,6 +375,9 @@ public final class StoreGroup {
     }
 
     private final class Machine implements StateMachine {
+        private static final long LOG_STEP_BYTES = 64 << 10;
+
+        private long notedLogBytes;
         private long roomForLongerLog;
         private long countRoomAtMicros = Long.MIN_VALUE;
 
@@ -427,6 +430,14 @@ public final class StoreGroup {
                 roomForLongerLog = context.heap().roomForLongerLog(context.group());
             }
             return roomForLongerLog;
+        }
+
+        @Override
+        public void onLogLength(long bytes) {
+            if (Math.abs(bytes - notedLogBytes) >= LOG_STEP_BYTES) {
+                notedLogBytes = bytes;
+                context.heap().noteLog(context.group(), bytes);
+            }
         }
 
         @Override

@@ -44,6 +44,9 @@ final class FoldedChanges {
     private long bytes;
     private long sharedBytes;
 
+    /** The map keeps the key of the first change, and each later change has a copy of its own. */
+    private long keyBytes;
+
     /** The changes of one key in their order, and the time of the last. */
     static final class OfKey {
         final List<Change> changes = new ArrayList<>(1);
@@ -100,7 +103,7 @@ final class FoldedChanges {
 
     /** Returns at most about how much of the heap they take. */
     long heldBytes() {
-        return bytes + (long) HELD_BYTES_PER_KEY * byKey.size();
+        return bytes + keyBytes + (long) HELD_BYTES_PER_KEY * byKey.size();
     }
 
     int keysLeft() {
@@ -154,9 +157,11 @@ final class FoldedChanges {
 
     /** Takes the change that has just been read from the entry. */
     private Change add(Change next) {
+        int keysBefore = byKey.size();
         OfKey ofKey = byKey.computeIfAbsent(next.key(), key -> new OfKey());
         ofKey.time = entryTime;
         List<Change> changes = ofKey.changes;
+        keyBytes += byKey.size() > keysBefore ? next.key().length() : 0;
         if (ofKey.shared != null && (next instanceof Change.Put || next instanceof Change.Delete)) {
             bytes -= Integer.BYTES + next.key().length();
             sharedBytes -= ofKey.shared.length();

@@ -171,7 +171,12 @@ final class Frame {
         double bytesPerMicro = (sentBytes + 1.0) / (ageMicros + HANDICAP_MICROS);
         long leftBytes = Math.max(1, baseBytes + tailBytes - sentBytes);
         long ownBytes = pieceBytes() + (unsent == null ? 0 : unsent.data().array().length);
-        return new OldCopies.Claim(session, List.copyOf(versions), ownBytes, leftBytes / bytesPerMicro);
+        return new OldCopies.Claim(session, List.copyOf(versions), ownBytes, leftBytes / bytesPerMicro, false);
+    }
+
+    /** Says which windows it keeps alive, while it is too young to be judged. */
+    OldCopies.Claim youngClaim(long session) {
+        return new OldCopies.Claim(session, List.copyOf(versions), 0, 0, true);
     }
 
     /** Writes the next part, and tells whether that was the last. */

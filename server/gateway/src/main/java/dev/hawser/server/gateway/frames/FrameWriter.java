@@ -64,8 +64,10 @@ final class FrameWriter {
 
     OldCopies.@Nullable Claim claim(long session) {
         long ageMicros = loop.nowMicros() - beganMicros;
-        if (underWay == null || ageMicros < YOUNG_MICROS) {
+        if (underWay == null) {
             return null;
+        } else if (ageMicros < YOUNG_MICROS) {
+            return underWay.youngClaim(session);
         }
         OldCopies.Claim claim = underWay.claim(session, ageMicros);
         claimedFoldBytes = underWay.foldBytes();

@@ -1,6 +1,7 @@
 package dev.hawser.server.gateway.frames;
 
 import dev.hawser.server.gateway.hub.Turnover;
+import dev.hawser.server.memory.WorkAccount;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -29,44 +29,52 @@ public final class OldCopies {
     private static final long LEAST_UNCLAIMED_BYTES = 1 << 20;
 
     private final LongSupplier room;
-    private final AtomicLong unclaimedBytes = new AtomicLong();
+    private final WorkAccount.Part claimed;
+    private final WorkAccount.Part unclaimed;
     private final Map<Integer, List<Claim>> claimsByLane = new TreeMap<>();
 
     /**
      * What one session's frame keeps alive.
      *
      * @param ownBytes what it has built for itself, apart from the versions
+     * @param isYoung whether it is only counted, so that other work leaves it room. It neither loses its session nor costs another frame its own
      */
-    public record Claim(long session, List<Turnover.Version> versions, long ownBytes, double microsLeft) {}
+    public record Claim(
+            long session, List<Turnover.Version> versions, long ownBytes, double microsLeft, boolean isYoung) {}
 
-    public OldCopies(LongSupplier room) {
+    public OldCopies(LongSupplier room, WorkAccount work, long leastBytes) {
         this.room = room;
+        claimed = work.newPartForLasting(leastBytes);
+        unclaimed = work.newPartForLasting(0);
     }
 
     /** Counts bytes of folds that no claim has told of, or stops counting them if the number is negative. */
     void addUnclaimed(long bytes) {
-        unclaimedBytes.addAndGet(bytes);
+        unclaimed.add(bytes);
     }
 
     /** Returns how large a fold may become in its next step. Its own bytes are left out, so that one fold alone never waits. */
     long mostFoldBytes(long ownUnclaimedBytes) {
-        long ofOthers = unclaimedBytes.get() - ownUnclaimedBytes;
-        return ofOthers > LEAST_UNCLAIMED_BYTES && ofOthers > room.getAsLong() / 2 ? SMALL_FOLD_BYTES : Long.MAX_VALUE;
+        long ofOthers = unclaimed.takenBytes() - ownUnclaimedBytes;
+        return ofOthers > LEAST_UNCLAIMED_BYTES && ofOthers > Math.min(room.getAsLong() / 2, unclaimed.roomBytes())
+                ? SMALL_FOLD_BYTES
+                : Long.MAX_VALUE;
     }
 
     /** Takes all the claims that a lane has now, and returns those of them for which there is no room. */
     public synchronized List<Claim> review(int lane, List<Claim> claims) {
-        claimsByLane.put(lane, claims);
-        if (claims.isEmpty()) {
+        List<Claim> former = claimsByLane.put(lane, claims);
+        if (claims.isEmpty() && (former == null || former.isEmpty())) {
             return List.of();
         }
         var granted = new Granted();
         Map<Long, Claim> refused = new HashMap<>();
         claimsByLane.values().stream()
                 .flatMap(List::stream)
-                .sorted(Comparator.comparingDouble(Claim::microsLeft))
+                .sorted(Comparator.comparing(Claim::isYoung).thenComparingDouble(Claim::microsLeft))
                 .filter(claim -> !granted.tryAdd(claim))
                 .forEachOrdered(claim -> refused.put(claim.session(), claim));
+        claimed.add(granted.bytes - claimed.takenBytes());
         claimsByLane.put(
                 lane,
                 claims.stream()
@@ -80,7 +88,7 @@ public final class OldCopies {
     /** The versions that have been given room. Each is charged for what the next later one of its share, or else the hub, no longer has. */
     private final class Granted {
         private final Map<Turnover, TreeMap<Long, Turnover.Version>> byShare = new HashMap<>();
-        private final long budgetBytes = room.getAsLong();
+        private final long budgetBytes = Math.min(room.getAsLong(), claimed.roomBytes());
         private long bytes;
 
         boolean tryAdd(Claim claim) {
@@ -92,7 +100,7 @@ public final class OldCopies {
                     added.add(version);
                 }
             }
-            if (bytes + addedBytes > budgetBytes) {
+            if (bytes + addedBytes > budgetBytes && !claim.isYoung()) {
                 return false;
             }
             bytes += addedBytes;

@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.lookup;
 import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.lookup.Hit;
 import dev.hawser.kernel.wire.Problem;
+import dev.hawser.server.memory.WorkAccount;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,9 +31,10 @@ public final class LookupRoom {
 
     private final LongSupplier workBytes;
     private final Set<Claim> oldestFirst = new LinkedHashSet<>();
-    private long takenBytes;
+    private final WorkAccount.Part account;
 
-    public LookupRoom(LongSupplier workBytes) {
+    public LookupRoom(LongSupplier workBytes, WorkAccount work) {
+        account = work.newPart(0);
         this.workBytes = workBytes;
     }
 
@@ -69,11 +71,12 @@ public final class LookupRoom {
             synchronized (oldestFirst) {
                 boolean isOldest =
                         oldestFirst.isEmpty() || oldestFirst.iterator().next().equals(this);
-                if (!isOldest && takenBytes + bytes > workBytes.getAsLong() / 2) {
+                if (!isOldest
+                        && account.takenBytes() + bytes > Math.min(workBytes.getAsLong() / 2, account.roomBytes())) {
                     return false;
                 }
                 oldestFirst.add(this);
-                takenBytes += bytes;
+                account.add(bytes);
                 chargedBytes += bytes;
                 return true;
             }
@@ -89,7 +92,7 @@ public final class LookupRoom {
             if (chargedBytes > 0) {
                 synchronized (oldestFirst) {
                     oldestFirst.remove(this);
-                    takenBytes -= chargedBytes;
+                    account.add(-chargedBytes);
                 }
             }
             answerBytes = 0;

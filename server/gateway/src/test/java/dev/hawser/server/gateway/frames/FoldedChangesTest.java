@@ -27,6 +27,14 @@ class FoldedChangesTest {
     }
 
     @Test
+    void aKeyThatChangesAgainCountsForBothOfItsCopies() {
+        Key key = Key.of("k".repeat(1_000));
+
+        assertThat(fold(List.of(new Change.Add(key, 1), new Change.Add(key, 1))).heldBytes())
+                .isGreaterThan(2L * key.length());
+    }
+
+    @Test
     void anyChangesOfAnySizeKeepTheirEffect() {
         var random = new Random(1);
         for (int round = 0; round < 5_000; round++) {

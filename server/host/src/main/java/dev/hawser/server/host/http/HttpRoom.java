@@ -1,6 +1,7 @@
 package dev.hawser.server.host.http;
 
 import dev.hawser.server.memory.MemoryBudget;
+import dev.hawser.server.memory.WorkAccount;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -25,7 +26,7 @@ public final class HttpRoom {
     private static final Executor FOR_SMALL = threadForEach(64 << 20);
     private static final Executor FOR_LARGE = threadForEach(1 << 30);
 
-    private final MemoryBudget budget = new MemoryBudget(LIMIT_BYTES);
+    private final MemoryBudget budget;
 
     final UnusedIds ids = new UnusedIds();
 
@@ -36,6 +37,10 @@ public final class HttpRoom {
         FullException() {
             super("This gateway has too many large requests under way. Send this one again, unchanged.");
         }
+    }
+
+    public HttpRoom(WorkAccount work) {
+        budget = new MemoryBudget(() -> LIMIT_BYTES, work.newPart(LIMIT_BYTES / 2));
     }
 
     private static Executor threadForEach(int heapBytes) {

@@ -1,5 +1,6 @@
 package dev.hawser.server.host.port;
 
+import dev.hawser.server.memory.WorkAccount;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -18,11 +19,12 @@ final class HeldBytes<C> {
     private final Consumer<C> close;
     private final Map<C, Held> oldestFirst = new LinkedHashMap<>();
     private final Map<Object, Long> bytesByHolder = new HashMap<>();
-    private long totalBytes;
+    private final WorkAccount.Part account;
 
     private record Held(Object holder, long bytes) {}
 
-    HeldBytes(LongSupplier maxBytes, Consumer<C> close) {
+    HeldBytes(LongSupplier maxBytes, WorkAccount.Part account, Consumer<C> close) {
+        this.account = account;
         this.close = close;
         this.maxBytes = maxBytes;
     }
@@ -34,7 +36,7 @@ final class HeldBytes<C> {
             count(before.holder, -before.bytes);
         }
         count(holder, bytes);
-        while (totalBytes > maxBytes.getAsLong()) {
+        while (account.takenBytes() > Math.min(maxBytes.getAsLong(), account.roomBytes())) {
             C victim = oldestOfLargestHolder();
             end(victim);
             close.accept(victim);
@@ -49,7 +51,7 @@ final class HeldBytes<C> {
     }
 
     private void count(Object holder, long bytes) {
-        totalBytes += bytes;
+        account.add(bytes);
         bytesByHolder.merge(holder, bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 

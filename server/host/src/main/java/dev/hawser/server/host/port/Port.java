@@ -8,6 +8,7 @@ import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
 import dev.hawser.server.host.mesh.NettyMesh;
 import dev.hawser.server.host.security.ServerTls;
+import dev.hawser.server.memory.Heap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,7 +18,6 @@ import io.netty.channel.ChannelOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,15 +36,10 @@ public final class Port implements AutoCloseable {
      * What is behind the port.
      *
      * @param anyOrigin whether web pages from other machines may connect
-     * @param roomForArrivals how much of the heap is left for messages that have come in part
+     * @param heap has the room for what the connections hold
      */
     public record Services(
-            NettyMesh mesh,
-            Lanes lanes,
-            @Nullable ServerTls tls,
-            boolean anyOrigin,
-            Duration patience,
-            LongSupplier roomForArrivals) {}
+            NettyMesh mesh, Lanes lanes, @Nullable ServerTls tls, boolean anyOrigin, Duration patience, Heap heap) {}
 
     private final Services services;
     private final List<NettyLoop> loops;
@@ -57,7 +52,11 @@ public final class Port implements AutoCloseable {
         this.loops = services.lanes().loops().isEmpty()
                 ? List.of(loop)
                 : services.lanes().loops();
-        this.quota = new PortQuota(config.maxConnections(), loops.size(), services.roomForArrivals());
+        this.quota = new PortQuota(
+                config.maxConnections(),
+                loops.size(),
+                services.heap()::roomForArrivals,
+                services.heap().work());
         listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
         listener.config().setOption(ChannelOption.SO_BACKLOG, BACKLOG);
         listener.pipeline().addLast(new Acceptor());

@@ -2,6 +2,7 @@ package dev.hawser.server.host.port;
 
 import dev.hawser.net.NettyLink;
 import dev.hawser.server.host.http.HttpRoom;
+import dev.hawser.server.memory.WorkAccount;
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -24,8 +25,8 @@ final class PortQuota {
 
     private final int maxClients;
     private final HeldBytes<Channel> partialMessages;
-    private final HeldBytes<Unread> unsentBytes = new HeldBytes<>(() -> MAX_UNSENT_BYTES, Unread::giveWay);
-    private final HttpRoom httpRoom = new HttpRoom();
+    private final HeldBytes<Unread> unsentBytes;
+    private final HttpRoom httpRoom;
     private final AtomicInteger clients = new AtomicInteger();
     private final Set<Channel> strangers = new LinkedHashSet<>();
     private final Set<Channel> silentClients = new LinkedHashSet<>();
@@ -37,11 +38,15 @@ final class PortQuota {
         void giveWay();
     }
 
-    PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals) {
+    PortQuota(int maxClients, int lanes, LongSupplier roomForArrivals, WorkAccount work) {
         long mostBytes = Math.max(
                 2L * NettyLink.MAX_MESSAGE_BYTES, Runtime.getRuntime().maxMemory() / HEAP_SHARE_FOR_PARTIAL_MESSAGES);
-        this.partialMessages =
-                new HeldBytes<>(() -> Math.min(mostBytes, roomForArrivals.getAsLong()), Watchdog::giveWay);
+        this.partialMessages = new HeldBytes<>(
+                () -> Math.min(mostBytes, roomForArrivals.getAsLong()),
+                work.newPart(2 * WorkAccount.LEAST_BYTES),
+                Watchdog::giveWay);
+        this.unsentBytes = new HeldBytes<>(() -> MAX_UNSENT_BYTES, work.newPart(MAX_UNSENT_BYTES / 2), Unread::giveWay);
+        this.httpRoom = new HttpRoom(work);
         this.maxClients = maxClients;
         this.loadByLane = new AtomicIntegerArray(lanes);
     }

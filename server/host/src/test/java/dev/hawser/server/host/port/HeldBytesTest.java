@@ -2,6 +2,7 @@ package dev.hawser.server.host.port;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.server.memory.WorkAccount;
 import io.netty.channel.Channel;
 import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class HeldBytesTest {
     @Test
     void whoeverHoldsTheMostMakesRoomThoughAnotherAsksLastAndHasTheOldestMessage() {
-        var partial = new HeldBytes<Channel>(() -> 100, Channel::close);
+        var partial = new HeldBytes<Channel>(() -> 100, WorkAccount.boundless(), Channel::close);
         List<Channel> channels = Stream.<Channel>generate(() -> new EmbeddedChannel(DefaultChannelId.newInstance()))
                 .limit(4)
                 .toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.net.NettyLink;
 import dev.hawser.net.NettyLoop;
 import dev.hawser.net.channel.Framing;
+import dev.hawser.server.memory.WorkAccount;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
@@ -20,7 +21,8 @@ class UnsentBytesTest {
 
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private final NettyLoop loop = new NettyLoop("lane", failures::add);
-    private final HeldBytes<PortQuota.Unread> account = new HeldBytes<>(() -> ROOM, PortQuota.Unread::giveWay);
+    private final HeldBytes<PortQuota.Unread> account =
+            new HeldBytes<>(() -> ROOM, WorkAccount.boundless(), PortQuota.Unread::giveWay);
 
     @AfterEach
     void nothingHasFailed() {

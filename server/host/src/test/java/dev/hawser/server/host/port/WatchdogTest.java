@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.net.NettyLink;
 import dev.hawser.net.channel.Framing;
 import dev.hawser.net.channel.MessageDecoder;
+import dev.hawser.server.memory.WorkAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What counts against the room for messages that are still arriving, which is 100 KB here. */
 class WatchdogTest {
-    private final PortQuota quota = new PortQuota(100, 1, () -> 100_000);
+    private final PortQuota quota = new PortQuota(100, 1, () -> 100_000, new WorkAccount());
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
