@@ -12,7 +12,7 @@ Reports: none. Harm: broken promise. State: fixed.
 
 We first counted connections that fell silent within two seconds of their greeting. That took 14 s, as an attempt is repeated ever more rarely, and so meets an older connection. With each end finding out for itself, it took 9.7 s.
 
-**Cost.** Calls wait for a few seconds when the fault begins, and again each minute while it lasts. A receiver whose stalls twice end at just that moment gets a minute of detours.
+**Cost.** Calls wait for a few seconds when the fault begins. A receiver whose stalls twice ended at just that moment got a minute of detours, until [probes were added](two-short-pauses-mark-sound-paths-as-bad.md).
 
 **What is left.** Replication does not take the way round, so a follower behind such a path stays far behind, which `status` says. On seven overloaded servers, a later tester saw about 30 calls of 0.6.0's clients refused as the fault began, and did not isolate that.
 

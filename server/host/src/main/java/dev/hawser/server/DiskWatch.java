@@ -14,8 +14,11 @@ import org.slf4j.LoggerFactory;
 final class DiskWatch {
     private static final Logger LOG = LoggerFactory.getLogger(DiskWatch.class);
 
-    /** A commit waits for about six syncs. With syncs of a second, which a probe sees as a tick less, calls begin to run out of time. */
-    private static final int SLOW_TICKS = 9;
+    /**
+     * A gateway refuses calls to a group that leaves it unanswered. Its question may wait for the batch under way and for its own, and each
+     * of those for another group's sync and for its own.
+     */
+    private static final int SYNCS_FOR_AN_ANSWER = 4;
 
     /** A passing stall is one long wait, or two. */
     private static final int SLOW_WAITS = 3;
@@ -55,7 +58,7 @@ final class DiskWatch {
         return loop;
     }
 
-    /** Tells whether the log's syncs keep taking a second or more. Any thread may ask. */
+    /** Tells whether the log's syncs keep taking over half a second. Any thread may ask. */
     boolean isSlow() {
         return isSlow;
     }
@@ -73,7 +76,7 @@ final class DiskWatch {
             LOG.info("The disk answers again");
         }
         hangs = hangsNow;
-        judgePace(silence.microsOf(SLOW_TICKS));
+        judgePace(silence.unreachableMicros() / SYNCS_FOR_AN_ANSWER);
     }
 
     private void judgePace(long slowMicros) {
@@ -86,7 +89,7 @@ final class DiskWatch {
         }
         slowWaits = ticksSinceSlowWait == RECOVERY_TICKS ? 0 : slowWaits;
         if (slowWaits >= SLOW_WAITS && !isSlow) {
-            LOG.warn("The disk keeps taking a second or more for a write, so this server is not ready");
+            LOG.warn("The disk keeps taking over half a second for a write, so this server is not ready");
         }
         isSlow = slowWaits >= SLOW_WAITS;
     }

@@ -536,10 +536,13 @@ public final class Server {
         }
     }
 
+    /** A slow disk is excused only in a leader whose followers are no fitter, as when all disks are slow. */
     private boolean holdsUpLedGroups(LocalReplicas own, Directory directory) {
-        boolean leadsAny = own.statuses().values().stream().anyMatch(status -> status.leader() == control.self());
+        boolean leadsData = own.statuses().entrySet().stream()
+                .anyMatch(status ->
+                        status.getKey() != Directory.GROUP && status.getValue().leader() == control.self());
         IntPredicate isLed = group -> !paths.leaders().group(group).seemsLost();
-        return (!diskWatch.isSlow() || leadsAny)
+        return (!diskWatch.isSlow() || (leadsData && !own.couldHandOverData()))
                 && (ready || (isDiskWorking() && own.isCaughtUp(directory.layout(), keepingUp, isLed)));
     }
 
@@ -617,7 +620,9 @@ public final class Server {
                         stalledPercent)
                 : new Heartbeats.Fitness(
                         true,
-                        replicas.fitToLead(),
+                        replicas.fitToLead().stream()
+                                .filter(group -> group == Directory.GROUP || !diskWatch.isSlow())
+                                .toList(),
                         takesProcesses,
                         load,
                         heapWatch.level(),

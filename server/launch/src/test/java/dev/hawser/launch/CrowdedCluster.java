@@ -137,6 +137,10 @@ final class CrowdedCluster implements AutoCloseable {
                 .isEmpty();
     }
 
+    boolean tryToCommitALittle() {
+        return service.runAsync(tx -> cranes.counter("moves").add(tx, 1)).join() instanceof Outcome.Committed;
+    }
+
     void commitALittle() {
         commit(tx -> cranes.counter("moves").add(tx, 1));
     }

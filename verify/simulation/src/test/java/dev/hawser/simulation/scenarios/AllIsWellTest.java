@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** While the restart of some server would fail calls, the status and the probes say so, and they do not for long afterwards. */
 class AllIsWellTest {
@@ -23,7 +22,7 @@ class AllIsWellTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1_100, 1_500, 2_500, 4_000})
+    @ValueSource(ints = {600, 750, 900, 1_100, 1_500, 2_500, 4_000})
     void aDiskWhoseSyncsAreSlowIsNamedAllTheWhile(int syncMillis) {
         SimulatedServer slow = follower();
         syncSlowly(slow, syncMillis, 4);
@@ -40,7 +39,6 @@ class AllIsWellTest {
 
     /** With several groups, a restart beside such a disk fails calls. */
     @Test
-    @ExpectedToFail("journal/bugs/status-is-well-with-syncs-of-800-ms.md")
     void aDiskWhoseSyncsTakeLessThanASecondIsNamedToo() {
         SimulatedServer slow = follower();
         syncSlowly(slow, 750, 8);

@@ -4,6 +4,7 @@ import dev.hawser.kernel.runtime.Micros;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,7 +17,7 @@ final class AddressBook {
     /** Servers start and restart at different moments, which is not worth a warning. */
     private static final long QUIET_MICROS = Micros.ofSeconds(5);
 
-    /** Trying such a path again holds its messages up for seconds. */
+    /** Each lost probe renews it, and one that arrives ends it. */
     private static final long BAD_PATH_MICROS = Micros.ofSeconds(60);
 
     private record Trouble(long sinceMicros, @Nullable String logged) {}
@@ -25,6 +26,8 @@ final class AddressBook {
     private final Map<Integer, String> addresses;
     private final Map<Integer, String> listed = new ConcurrentHashMap<>();
     private final Map<Integer, Long> badPathUntilMicros = new ConcurrentHashMap<>();
+    private final Set<Integer> probed = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> loggedBadPaths = ConcurrentHashMap.newKeySet();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
 
     AddressBook(Map<Integer, String> seeds, Map<Integer, String> routes) {
@@ -56,11 +59,28 @@ final class AddressBook {
                 .toList();
     }
 
-    void passesOnlyGreetings(int server, long nowMicros) {
-        if (!hasBadPathTo(server, nowMicros)) {
+    /** A receiver that has stalled twice looks the same, so the operator hears of it only once probes have been lost too. */
+    void passesOnlyGreetings(int server, long nowMicros, boolean hasLostProbes) {
+        if (hasLostProbes && loggedBadPaths.add(server)) {
             LOG.warn("The path to server {} carries greetings, and little else. Check its MTU", server);
         }
         badPathUntilMicros.put(server, nowMicros + BAD_PATH_MICROS);
+    }
+
+    void passesLargePackets(int server) {
+        badPathUntilMicros.remove(server);
+        if (loggedBadPaths.remove(server)) {
+            LOG.info("The path to server {} carries large packets again", server);
+        }
+    }
+
+    /** Tells whether the caller is to probe the path, as nobody else does. */
+    boolean tryBeginProbing(int server) {
+        return probed.add(server);
+    }
+
+    void endProbing(int server) {
+        probed.remove(server);
     }
 
     boolean hasBadPathTo(int server, long nowMicros) {

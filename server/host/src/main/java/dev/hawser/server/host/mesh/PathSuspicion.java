@@ -4,7 +4,7 @@ import dev.hawser.kernel.runtime.Silence;
 
 /**
  * Tells a path that loses all large packets from a receiver that stalls. Both leave a connection silent. But on such a path the next one
- * is greeted at once, every time, and a stall seldom ends just then.
+ * is greeted at once, every time, and a stall seldom ends just then. If it has, a probe soon clears the path.
  */
 final class PathSuspicion {
     private static final Silence SILENCE = Silence.SHIPPED;

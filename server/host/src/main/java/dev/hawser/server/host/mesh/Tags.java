@@ -20,7 +20,7 @@ final class Tags {
     /** To the receiver's first loop: the tag of each open mailbox and the index of its loop, as in {@link #REDIRECT}. */
     static final int MAILBOXES = -5;
 
-    /** An empty message, which only makes sure that its connection works. */
+    /** A message without meaning, which only makes sure that its connection works. */
     static final int KEEP_OPEN = -6;
 
     /** An empty message that follows each large one, and that the receiver sends back. */

@@ -343,6 +343,28 @@ class NettyMeshTest {
         }
     }
 
+    /** Two stalls of the receiver look like such a path, and leave one that is sound. */
+    @Test
+    void aSuspectedPathIsTrustedAsSoonAsItCarriesLargePackets() throws Exception {
+        open(two, 0);
+        try (var path = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            inBackground(() ->
+                    passOnlySmallPackets(path, Addresses.parse(two.address()).getPort()));
+            one.mesh.locate(2, "127.0.0.1:" + path.getLocalPort());
+            while (!one.mesh.hasBadPathTo(2)) {
+                one.mesh.send(group(2, 0), new byte[3_000]);
+                Thread.sleep(50);
+            }
+
+            one.mesh.locate(2, two.address());
+
+            while (one.mesh.hasBadPathTo(2)) {
+                Thread.sleep(50);
+            }
+            sendUntilDelivered();
+        }
+    }
+
     private static void passOnlySmallPackets(ServerSocket path, int port) throws IOException {
         while (true) {
             Socket near = path.accept();
