@@ -884,7 +884,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The status hid a gateway's cut paths](status-hides-a-gateways-cut-paths.md) | none | broken promise | fixed |
 | [The status said that all was well while a server was stopping](status-is-well-while-a-server-shuts-down.md) | none | broken promise | fixed |
 | [The status said that all was well of a disk too slow to commit on](status-is-well-with-a-slow-disk.md) | none | broken promise | fixed |
-| [The status says that all is well of a disk whose syncs take 0.8 s](status-is-well-with-syncs-of-800-ms.md) | none | broken promise | open |
+| [The status says that all is well of a disk whose syncs take 0.8 s](status-is-well-with-syncs-of-800-ms.md) | none | broken promise | fixed |
 | [`status` misses a consumer that is behind in another group](status-misses-a-consumer-behind-in-another-group.md) | none | broken promise | fixed |
 | [`status` names no problem while an emptied server has yet to start its replicas](status-misses-replicas-that-have-not-started.md) | none | broken promise | fixed |
 | [Steady appends across groups starved a fetch of the queue](steady-appends-starve-a-fetch-of-the-queue.md) | a tester | broken promise | fixed |
@@ -906,6 +906,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Turns lose their place, and a long body its session, in TypeScript](turns-and-gateways-in-typescript.md) | K43 | broken promise | fixed |
 | [Moves double a long turn, and those who wait behind it do not follow the share](turns-do-not-follow-a-move.md) | none | broken promise | fixed |
 | [Two continuous backups with the same path share one consumer](two-backups-with-one-path-share-a-consumer.md) | two-backups-with-one-path-share-a-consumer | broken promise | fixed |
+| [Two short pauses marked a server's sound paths as bad for a minute](two-short-pauses-mark-sound-paths-as-bad.md) | none | broken promise | fixed |
 | [Two unique indexes can make it impossible to create their shares](two-unique-indexes-forbid-new-shares.md) | none | broken promise | fixed |
 | [After a failover, typed text ends as an earlier keystroke](typed-text-ends-as-an-earlier-keystroke.md) | a tester | broken promise | fixed |
 | [TypeScript throws a RangeError for a dead reference that was imported or restored](typescript-cannot-follow-a-marked-reference.md) | none | broken promise | fixed |
