@@ -80,7 +80,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(SERVER)
                 .and()
-                .resideOutsideOfPackage("dev.hawser.server.host.http")
+                .resideOutsideOfPackages("dev.hawser.server.host.http", "dev.hawser.server.host.imports")
                 .should()
                 .dependOnClassesThat()
                 .resideInAnyPackage(CLIENT)

@@ -3,20 +3,25 @@ package dev.hawser.cli;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import dev.hawser.Share;
+import dev.hawser.server.host.imports.LoadNote;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.Hawser;
 import dev.hawser.testkit.TestCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A consumer that reads a continuous backup sees as much of a closed share as one that reads the cluster. */
 @Timeout(180)
 class DiscardedInAFolderTest {
     @ParameterizedTest
-    @ValueSource(strings = {"discard", "reopen"})
-    void itStopsAtAClosedShareAndLeavesOutADiscardedOne(String fate, @TempDir Path temporary) throws Exception {
+    @CsvSource({"discard,false", "reopen,false", "discard,true", "reopen,true"})
+    void itStopsAtAClosedShareAndLeavesOutADiscardedOne(String fate, boolean wasImported, @TempDir Path temporary) throws Exception {
         Path folder = temporary.resolve("port");
         Path file = temporary.resolve("port.backup");
         try (var cluster = TestCluster.start(1);
@@ -24,6 +29,10 @@ class DiscardedInAFolderTest {
             String address = cluster.addresses();
             Hawser hawser = cluster.connect();
             hawser.createFeed("billing", "yard/*");
+            if (wasImported) {
+                Path lines = Files.writeString(temporary.resolve("lines"), "{\"share\":\"yard/A\"}");
+                hawser("import", "-c", address, lines).succeeded();
+            }
             var slots = hawser.create("yard/A").map("slots", String.class);
             hawser.run(tx -> slots.put(tx, "A1", "MSKU1"));
             hawser("backup", "-c", address, file).succeeded();
@@ -49,6 +58,36 @@ class DiscardedInAFolderTest {
                     .matches(lines -> lines.contains("yard/new") == fate.equals("reopen"))
                     .isEqualTo(hawser("changes", "yard/*", "-c", address, "--consumer", "billing", "--until-now")
                             .succeeded());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"discard", "reopen"})
+    void soItDoesIfTheShareWasClosedBeforeTheBackupBegan(String fate, @TempDir Path temporary) throws Exception {
+        Path folder = temporary.resolve("port");
+        Path file = temporary.resolve("port.backup");
+        try (var cluster = TestCluster.start(1)) {
+            String address = cluster.addresses();
+            Hawser operator = cluster.builder().asOperator().connect();
+            operator.create("yard/A");
+            hawser("backup", "-c", address, file).succeeded();
+            hawser("restore", "-c", address, file, "--shares", "yard/A", "--as", "yard/new").succeeded();
+            try (operator; var backup = new RunningBackup(address, folder)) {
+                backup.awaitThePresent();
+                Share restored = operator.open("yard/new");
+                operator.run(tx -> {
+                    restored.map("slots", String.class).put(tx, "A1", "MSKU1");
+                    new LoadNote(LoadNote.State.FINISHED, 1, 0, Key.EMPTY).write(((RawTransaction) tx).writer("yard/new"), "copied");
+                });
+                hawser(fate, "-c", address, "yard/new").succeeded();
+                if (fate.equals("reopen")) {
+                    operator.delete("yard/new", operator.locate("yard/new").id());
+                }
+                backup.awaitThePresent();
+
+                assertThat(hawser("changes", "yard/*", "--from", folder).succeeded().contains("MSKU1"))
+                        .isEqualTo(fate.equals("reopen"));
+            }
         }
     }
 }

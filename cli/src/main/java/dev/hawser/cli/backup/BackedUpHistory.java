@@ -89,7 +89,7 @@ public record BackedUpHistory(Path path, String pattern, boolean isForAnOperator
             Predicate<FeedCommit> reader)
             throws IOException {
         Manifest manifest = folder.manifest(base);
-        var unopened = new UnopenedShares(manifest);
+        var unopened = new UnopenedShares(manifest, folder.base(base));
         HistoryPosition surveyed = folder.readOn(base, next -> {
                     unopened.take(next);
                     return true;

@@ -1,11 +1,11 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.wire.ToProcess;
+import dev.hawser.server.host.imports.LoadNote;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;

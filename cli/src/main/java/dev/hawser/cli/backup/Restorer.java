@@ -7,9 +7,7 @@ import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.LeasedKeys;
 import dev.hawser.cli.common.UnheldLease;
-import dev.hawser.cli.transfer.Batches;
 import dev.hawser.cli.transfer.Filling;
-import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
@@ -25,6 +23,8 @@ import dev.hawser.server.directory.IndexDefinition;
 import dev.hawser.server.directory.Provenance;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocations;
+import dev.hawser.server.host.imports.Batches;
+import dev.hawser.server.host.imports.LoadNote;
 import dev.hawser.server.shares.ShareObjects;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -228,7 +228,7 @@ public final class Restorer {
         var writes = new BulkWriter(hawser, "restore");
         Batches.withNotes(hawser, hidden, shares -> {
             writes.submit(tx -> {
-                shares.forEach(share -> LoadNote.holdAfterARecovery(tx.writer(share.name())));
+                shares.forEach(share -> Filling.holdAfterARecovery(tx.writer(share.name())));
                 hawser.admin("confirm-restore", order);
             });
             writes.awaitAll();

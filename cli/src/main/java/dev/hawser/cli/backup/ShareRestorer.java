@@ -1,10 +1,8 @@
 package dev.hawser.cli.backup;
 
 import dev.hawser.cli.common.BulkWriter;
-import dev.hawser.cli.transfer.Batches;
 import dev.hawser.cli.transfer.Filling;
 import dev.hawser.cli.transfer.Generations;
-import dev.hawser.cli.transfer.LoadNote;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.raw.ShareIdentity;
@@ -15,6 +13,8 @@ import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.host.imports.Batches;
+import dev.hawser.server.host.imports.LoadNote;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;

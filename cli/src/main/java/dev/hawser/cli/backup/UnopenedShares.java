@@ -1,9 +1,12 @@
 package dev.hawser.cli.backup;
 
-import dev.hawser.cli.transfer.LoadNote;
+import java.io.IOException;
+import java.nio.file.Path;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.objects.Change;
+import dev.hawser.server.host.imports.LoadNote;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -20,22 +23,59 @@ final class UnopenedShares {
         final Set<Long> commitTimes = new HashSet<>();
         String name = "";
 
+        /** The keys of the notes that name a filler. A restore also copies finished notes, which say nothing of this share. */
+        final Set<Key> fillersNotes = new HashSet<>();
+
+        boolean hasBegun;
+
         /** A filler notes that before it opens the share. */
         boolean isFinished;
+
+        void take(Change change) {
+            if (namesAFiller(change)) {
+                hasBegun = true;
+                fillersNotes.add(change.key());
+            } else {
+                fillersNotes.remove(change.key());
+            }
+        }
+
+        void endCommit() {
+            isFinished |= hasBegun && fillersNotes.isEmpty();
+        }
     }
 
-    UnopenedShares(Manifest base) {
+    /** It reads the base only if that has a closed share. */
+    UnopenedShares(Manifest base, Path baseFile) throws IOException {
         closures.take(base);
         base.ids().stream().filter(closures::isListedClosed).forEach(id -> byId.put(id, new Unopened()));
+        if (byId.isEmpty()) {
+            return;
+        }
+        try (BackupFile file = BackupFile.open(baseFile)) {
+            for (Block block = file.nextBlock(); block != null; block = file.nextBlock()) {
+                Unopened share = byId.get(base.ids().get(block.share()));
+                if (share != null) {
+                    block.objects().forEach(share::take);
+                }
+            }
+        }
+    }
+
+    private static boolean namesAFiller(Change change) {
+        LoadNote note = change instanceof Change.Put put ? LoadNote.in(put.key(), put.object()) : null;
+        return note != null && note.filler() != 0;
     }
 
     void take(LoggedIncrement logged) {
         for (HistoryRecord record : HistoryRecord.readAll(logged.increment().records())) {
+            Set<Unopened> changed = new HashSet<>();
             for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
                 if (!closures.isListedOpen(next.share())) {
-                    take(next, record.position().time());
+                    take(next, record.position().time(), changed);
                 }
             }
+            changed.forEach(Unopened::endCommit);
         }
         if (logged.closures() != null) {
             closures.take(logged.closures());
@@ -46,7 +86,7 @@ final class UnopenedShares {
         }
     }
 
-    private void take(HistoryRecord.Changes next, long time) {
+    private void take(HistoryRecord.Changes next, long time, Set<Unopened> changed) {
         if (next.deletesShare()) {
             // One that may have been open is shown with its deletion, so no copy keeps anything of it.
             Unopened deleted = byId.remove(next.share());
@@ -55,14 +95,15 @@ final class UnopenedShares {
             }
             return;
         }
-        LoadNote note = next.change() instanceof Change.Put put ? LoadNote.in(put.key(), put.object()) : null;
-        if (closures.isListedClosed(next.share()) || (note != null && note.filler() != 0)) {
+        Change change = next.change();
+        if (closures.isListedClosed(next.share()) || namesAFiller(change)) {
             byId.computeIfAbsent(next.share(), id -> new Unopened());
         }
         Unopened share = byId.get(next.share());
         if (share != null) {
             share.commitTimes.add(time);
-            share.isFinished |= note != null && note.filler() == 0;
+            share.take(change);
+            changed.add(share);
         }
     }
 

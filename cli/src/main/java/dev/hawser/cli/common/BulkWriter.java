@@ -34,18 +34,8 @@ public final class BulkWriter {
     /** A server that stalls under the load seems to be away, as does one that fails over. Both are back within so many rests. */
     private static final int MOST_RESTS_IN_AN_OUTAGE = 10;
 
-    /** Says that a transaction has not committed, and never will. */
-    public static class RejectedException extends IllegalStateException {
-        private static final long serialVersionUID = 1;
-
-        /** A body may throw one too. */
-        public RejectedException(String message) {
-            super(message);
-        }
-    }
-
     /** Says that a unique index has refused a transaction. */
-    public static final class DuplicateException extends RejectedException {
+    public static final class DuplicateException extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
         private DuplicateException(String message) {
@@ -54,7 +44,7 @@ public final class BulkWriter {
     }
 
     /** Says that the servers have turned a transaction away even when it came alone. Smaller ones may pass. */
-    public static final class OverloadException extends RejectedException {
+    public static final class OverloadException extends IllegalStateException {
         private static final long serialVersionUID = 1;
 
         private OverloadException(String message) {
@@ -202,12 +192,10 @@ public final class BulkWriter {
         } catch (CompletionException failed) {
             Throwable cause = Objects.requireNonNullElse(failed.getCause(), failed);
             String message = "The " + job + " was stopped: " + cause.getMessage();
-            throw cause instanceof RejectedException
-                    ? new RejectedException(message)
-                    : new IllegalStateException(message, failed);
+            throw new IllegalStateException(message, failed);
         }
         if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.CLUSTER_FULL) {
-            throw new RejectedException(
+            throw new IllegalStateException(
                     ("The data does not fit (CLUSTER_FULL). 'hawser status' names the servers that are full."
                                     + " Raise their 'memory' and restart them, and then run the %s again. Or use a cluster with more stores.")
                             .formatted(job));
@@ -221,9 +209,7 @@ public final class BulkWriter {
             if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.OVERLOADED) {
                 throw new OverloadException(message);
             }
-            throw outcome instanceof Outcome.Unknown
-                    ? new IllegalStateException(message)
-                    : new RejectedException(message);
+            throw new IllegalStateException(message);
         }
     }
 }

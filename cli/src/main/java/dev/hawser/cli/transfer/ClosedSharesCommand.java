@@ -5,6 +5,7 @@ import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.directory.NamePatterns;
+import dev.hawser.server.host.imports.LeftImport;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,15 @@ abstract class ClosedSharesCommand extends PrintingCommand {
     private @Nullable String pattern;
 
     abstract void apply(HawserClient hawser, List<ClosedShare> shares);
+
+    static List<LeftImport> importsOf(HawserClient hawser, List<ClosedShare> shares) {
+        return shares.stream()
+                .map(ClosedShare::filler)
+                .filter(ClosedShare::isOfAnImport)
+                .distinct()
+                .map(filler -> new LeftImport(hawser, filler))
+                .toList();
+    }
 
     @Override
     public Integer call() {

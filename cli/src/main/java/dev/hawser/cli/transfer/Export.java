@@ -13,6 +13,7 @@ import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.SealNote;
+import dev.hawser.server.host.imports.LoadNote;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.io.IOException;

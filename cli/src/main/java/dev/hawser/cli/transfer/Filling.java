@@ -17,6 +17,9 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.wire.ClosedShare;
+import dev.hawser.server.host.imports.Batches;
+import dev.hawser.server.host.imports.CommitNote;
+import dev.hawser.server.host.imports.LoadNote;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,17 +68,41 @@ public final class Filling {
 
     /** Creates the shares that are missing. Each gets its note at once, as a backup has a closed share only from then on. */
     public void begin() {
+        begin(null);
+    }
+
+    /** The share that is named also gets the {@link CommitNote}. */
+    void begin(@Nullable String decider) {
         createWithNotes(List.copyOf(ids.keySet()), (name, writer) -> {
             String id = idIn(name);
             Set<String> present = LoadNote.readAll(writer).keySet();
             requireNoOtherRestore(name, present);
-            if (present.contains(id)) {
-                return;
-            } else if (!present.isEmpty()) {
-                LoadNote.delete(writer, PLACEHOLDER);
+            if (!present.contains(id)) {
+                if (!present.isEmpty()) {
+                    LoadNote.delete(writer, PLACEHOLDER);
+                }
+                begun.write(writer, id);
             }
-            begun.write(writer, id);
+            if (name.equals(decider) && begun.equals(LoadNote.read(writer, id))) {
+                CommitNote.await(writer, begun);
+            }
         });
+    }
+
+    /** Divides some of a spool's shares by their sizes. */
+    static List<List<ListedShare>> batchesBySize(List<ListedShare> shares, Spool spool) {
+        List<List<ListedShare>> batches = new ArrayList<>();
+        long[] sizes = shares.stream().mapToLong(spool::bytesOf).toArray();
+        for (int from = 0, to; from < sizes.length; from = to) {
+            to = BulkWriter.endOfBatch(sizes, from);
+            batches.add(shares.subList(from, to));
+        }
+        return batches;
+    }
+
+    /** Notes that a restore has closed the share, since a recovery had. */
+    public static void holdAfterARecovery(ShareWriter writer) {
+        new LoadNote(LoadNote.State.HELD, 0, BY_A_RESTORE, Key.EMPTY).write(writer, "recovery");
     }
 
     /** Makes the check of {@link #begin}, and writes nothing. The shares must exist. */
@@ -123,7 +150,7 @@ public final class Filling {
 
     /** Writes what its shares lack of those in the spool. Without a redirect, references stay as they are. */
     public void fill(Spool spool, @Nullable UnaryOperator<Reference> redirect) {
-        for (List<ListedShare> batch : Batches.bySize(ownIn(spool), spool)) {
+        for (List<ListedShare> batch : batchesBySize(ownIn(spool), spool)) {
             List<Share> opened = generations.open(batch);
             batch.forEach(share -> fill(share.name(), arrivalOf(share, spool, redirect), CommitSize.STEP_BYTES));
             submitPending();
@@ -254,9 +281,9 @@ public final class Filling {
         hawser.reopen(closed());
     }
 
-    /** Keeps the shares from lapsing, or lets them again. */
-    void setPinned(boolean isPinned) {
-        hawser.setFiller(closed(), isPinned ? ClosedShare.pinned(begun.filler()) : begun.filler());
+    /** Keeps the directory from discarding the shares. From now on the {@link CommitNote} says what becomes of them. */
+    void pin() {
+        hawser.setFiller(closed(), ClosedShare.pinned(begun.filler()));
     }
 
     private List<ClosedShare> closed() {
@@ -270,6 +297,7 @@ public final class Filling {
         editNotes(List.copyOf(ids.keySet()), (name, writer) -> {
             if (begun.equals(LoadNote.read(writer, idIn(name)))) {
                 last.write(writer, idIn(name));
+                CommitNote.remove(writer);
             }
         });
     }

@@ -8,6 +8,7 @@ import dev.hawser.client.HawserClient;
 import dev.hawser.client.view.CountedShare;
 import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.wire.ClosedShare;
+import dev.hawser.server.host.imports.Batches;
 import dev.hawser.server.json.TypedJson;
 import java.util.Collection;
 import java.util.HashMap;
@@ -77,10 +78,10 @@ public final class Generations {
         }
     }
 
-    /** Throws if a reference to the share could die, as another import has it closed, whose shares may lapse. */
+    /** Throws if a reference to the share could die, as another import has it closed, whose shares may be discarded. */
     public void requireLasting(String name) {
         ClosedShare share = closed.get(name);
-        if (share != null && share.filler() < 0) {
+        if (share != null && ClosedShare.isOfAnImport(share.filler())) {
             requireNoOtherFiller(name);
         }
     }

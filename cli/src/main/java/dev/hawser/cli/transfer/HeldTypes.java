@@ -14,6 +14,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.Tag;
 import dev.hawser.kernel.values.Values;
+import dev.hawser.server.host.imports.Batches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -36,7 +37,7 @@ record HeldTypes(String share, String field, Map<CsvColumn.Type, Key> inMap, Map
     static List<HeldTypes> find(
             List<String> fields, List<String> parts, Spool spool, Hawser hawser, Generations generations) {
         List<HeldTypes> found = new ArrayList<>();
-        for (List<ListedShare> batch : Batches.bySize(spool.shares(), spool)) {
+        for (List<ListedShare> batch : Filling.batchesBySize(spool.shares(), spool)) {
             List<ListedShare> existing = batch.stream()
                     .filter(share -> generations.exists(share.name()) && !generations.isClosed(share.name()))
                     .toList();

@@ -12,6 +12,7 @@ import dev.hawser.kernel.keys.KeyRange;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.KeyType;
+import dev.hawser.server.host.imports.Batches;
 import java.util.List;
 import java.util.Locale;
 
@@ -24,7 +25,7 @@ final class KeyOrders {
         if (columns.size() < 2) {
             return;
         }
-        for (List<ListedShare> batch : Batches.bySize(spool.shares(), spool)) {
+        for (List<ListedShare> batch : Filling.batchesBySize(spool.shares(), spool)) {
             List<ListedShare> existing = batch.stream()
                     .filter(share -> generations.exists(share.name()))
                     .toList();

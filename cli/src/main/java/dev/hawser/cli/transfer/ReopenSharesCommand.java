@@ -5,6 +5,9 @@ import dev.hawser.cli.common.BulkWriter;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.wire.ClosedShare;
+import dev.hawser.server.host.imports.Batches;
+import dev.hawser.server.host.imports.LeftImport;
+import dev.hawser.server.host.imports.LoadNote;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,10 +19,16 @@ import picocli.CommandLine.Command;
         header = "Let applications use the shares that 'hawser restore --shares' has brought back.",
         description =
                 "Check them first, as they may hold what has since moved to another share. Until then, only commands with --as-operator can"
-                        + " open them. It takes the write right, and refuses a share that is only partly filled.")
+                        + " open them. It takes the write right, and refuses a share that is only partly filled. An import that has committed opens with all its shares.")
 public final class ReopenSharesCommand extends ClosedSharesCommand {
     @Override
-    void apply(HawserClient hawser, List<ClosedShare> shares) {
+    void apply(HawserClient hawser, List<ClosedShare> matching) {
+        List<LeftImport> whole =
+                importsOf(hawser, matching).stream().filter(LeftImport::isWhole).toList();
+        List<ClosedShare> shares = matching.stream()
+                .filter(share ->
+                        whole.stream().noneMatch(left -> ClosedShare.isSameFiller(left.filler(), share.filler())))
+                .toList();
         Map<Long, List<String>> byFiller = shares.stream()
                 .collect(Collectors.groupingBy(
                         ClosedShare::filler,
@@ -40,7 +49,10 @@ public final class ReopenSharesCommand extends ClosedSharesCommand {
             writes.awaitAll();
         });
         hawser.reopen(shares);
-        out().printf("Reopened %,d shares.%n", shares.size());
+        out().printf(
+                        "Reopened %,d shares.%n",
+                        shares.size()
+                                + whole.stream().mapToInt(LeftImport::open).sum());
     }
 
     private static void forEachBatch(

@@ -17,6 +17,7 @@ import dev.hawser.kernel.values.Reference;
 import dev.hawser.kernel.values.Values;
 import dev.hawser.server.directory.Refusal;
 import dev.hawser.server.directory.Shares;
+import dev.hawser.server.host.imports.LoadNote;
 import dev.hawser.server.json.JsonEntry;
 import dev.hawser.server.json.TypedJson;
 import java.io.IOException;

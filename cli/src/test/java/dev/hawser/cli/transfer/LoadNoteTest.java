@@ -7,6 +7,7 @@ import dev.hawser.kernel.objects.Fields;
 import dev.hawser.kernel.values.CollectionKey;
 import dev.hawser.kernel.values.CollectionKind;
 import dev.hawser.kernel.values.Values;
+import dev.hawser.server.host.imports.LoadNote;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -18,6 +18,15 @@ public record ClosedShare(ListedShare share, @Fixed long filler) {
         return (filler & Long.MAX_VALUE) | (1L << (Long.SIZE - 2));
     }
 
+    public static boolean isPinned(long filler) {
+        return filler == pinned(filler);
+    }
+
+    /** Tells whether the number is an import's, and not that of restores. */
+    public static boolean isOfAnImport(long filler) {
+        return filler < 0 || isPinned(filler);
+    }
+
     /** Tells whether two numbers are of one import or restore, pinned or not. */
     public static boolean isSameFiller(long one, long other) {
         return one == other || (Math.min(one, other) < 0 && pinned(Math.min(one, other)) == Math.max(one, other));

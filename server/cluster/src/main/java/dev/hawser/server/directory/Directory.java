@@ -71,7 +71,7 @@ public record Directory(
     }
 
     /** Tells whether the share was created in a cluster from which this one was restored or recovered. */
-    boolean hasInherited(ShareEntry share) {
+    public boolean hasInherited(ShareEntry share) {
         return share.generation() < provenance.startTime();
     }
 

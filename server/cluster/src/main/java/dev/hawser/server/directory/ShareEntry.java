@@ -3,6 +3,7 @@ package dev.hawser.server.directory;
 import dev.hawser.kernel.bytes.ByteReader;
 import dev.hawser.kernel.bytes.ByteWriter;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.wire.ClosedShare;
 
 /**
  * A share as one version of the directory has it. Its id, name and generation never change.
@@ -16,7 +17,7 @@ import dev.hawser.kernel.history.ListedShare;
  * @param callingOff whether the move under way is to be called off, if it is not too late for that
  * @param deleting whether its deletion has begun. It keeps its name until its group has logged that
  * @param deletionAskedAt 0, or the cluster time since which somebody may hold a ticket to delete it
- * @param filler 0, or the number of the import or restore for which it is {@linkplain dev.hawser.kernel.wire.ClosedShare closed}
+ * @param filler 0, or the number of the import or restore for which it is {@linkplain ClosedShare closed}
  */
 public record ShareEntry(
         int id,
@@ -94,6 +95,11 @@ public record ShareEntry(
     /** Tells whether it is closed for an import. An operator may have corrected a restored share, so that never lapses. */
     public boolean mayLapse() {
         return filler < 0 && !deleting;
+    }
+
+    /** Tells whether it is closed for an import that may have changed other shares, so that only its notes tell what must become of it. */
+    public boolean isPinned() {
+        return ClosedShare.isPinned(filler) && !deleting;
     }
 
     void write(ByteWriter out) {

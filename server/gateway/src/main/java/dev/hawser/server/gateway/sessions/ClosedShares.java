@@ -38,8 +38,8 @@ final class ClosedShares {
     private final Loop loop;
     private final BooleanSupplier hasSessionEnded;
 
-    /** That of the import whose shares the session has last opened, or 0. */
-    private long filler;
+    /** A share of the import whose shares the session has last opened. */
+    private @Nullable ShareEntry held;
 
     private Timer renewal = Timer.NONE;
 
@@ -49,23 +49,30 @@ final class ClosedShares {
         this.hasSessionEnded = hasSessionEnded;
     }
 
-    /** Keeps the shares of an import from lapsing for as long as the session lasts, if it opens some. */
+    /** Keeps an import from counting as abandoned for as long as the session lasts, if it opens some of its shares. */
     void keepAlive(List<ShareEntry> opened) {
-        opened.stream().filter(ShareEntry::mayLapse).findFirst().ifPresent(share -> {
-            if (share.filler() != filler) {
-                filler = share.filler();
-                renewal.cancel();
-                renew();
-            }
-        });
+        opened.stream()
+                .filter(share -> share.mayLapse() || share.isPinned())
+                .findFirst()
+                .ifPresent(share -> {
+                    if (held == null || !ClosedShare.isSameFiller(share.filler(), held.filler())) {
+                        held = share;
+                        renewal.cancel();
+                        renew(share);
+                    }
+                });
     }
 
-    private void renew() {
+    private void renew(ShareEntry share) {
         if (!hasSessionEnded.getAsBoolean()) {
             if (catalog.clusterVersion() >= Shares.FIRST_VERSION_WITH_DISCARDS) {
-                catalog.keepFilling(filler);
+                // It may have been pinned meanwhile.
+                ShareEntry latest = Objects.requireNonNullElse(catalog.share(share.id()), share);
+                if (latest.isClosed()) {
+                    catalog.keepFilling(latest.filler());
+                }
             }
-            renewal = loop.schedule(AbandonedImports.RENEWAL_MICROS, this::renew);
+            renewal = loop.schedule(AbandonedImports.RENEWAL_MICROS, () -> renew(share));
         }
     }
 

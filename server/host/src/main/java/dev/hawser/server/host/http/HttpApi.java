@@ -2,9 +2,6 @@ package dev.hawser.server.host.http;
 
 import dev.hawser.AccessDeniedException;
 import dev.hawser.ConnectionState;
-import dev.hawser.client.ClientSettings;
-import dev.hawser.client.ClientTuning;
-import dev.hawser.client.Connector;
 import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.wire.ToGateway;
@@ -54,9 +51,9 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
     public static final String PREFIX = "/v1/";
     public static final int MAX_BODY_BYTES = 4 << 20;
 
-    private static final Executor WORKERS = ClientExecutors.forWork();
+    static final Executor WORKERS = ClientExecutors.forWork();
 
-    private static final Duration DEADLINE = Duration.ofSeconds(10);
+    static final Duration DEADLINE = Duration.ofSeconds(10);
     private static final int IDLE_SECONDS = 120;
     private static final int MAX_PARAMETERS = 100;
 
@@ -216,29 +213,12 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
         }
         closeClient();
         token = wanted;
-        var settings = new ClientSettings(
-                List.of(addressOf(channel)),
-                DEADLINE,
-                DEADLINE,
-                () -> wanted,
-                /* tls= */ false,
-                /* trustedCertificates= */ null,
-                WORKERS,
-                WORKERS,
-                ClientExecutors.forFolds(),
-                /* learnsGateways= */ false,
-                /* takesShortcuts= */ false,
-                /* operator= */ false,
-                ClientTuning.DEFAULT);
-        client = Connector.start(
-                settings,
-                List.of(),
-                loop -> new InnerDialer(
-                        loop,
-                        lane,
-                        acceptor,
-                        () -> Objects.requireNonNull(onDismissal.get()).run()),
-                () -> false);
+        client = InnerDialer.connect(
+                lane,
+                acceptor,
+                addressOf(channel),
+                wanted,
+                () -> Objects.requireNonNull(onDismissal.get()).run());
         return client;
     }
 

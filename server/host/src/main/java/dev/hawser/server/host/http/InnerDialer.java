@@ -1,8 +1,14 @@
 package dev.hawser.server.host.http;
 
+import dev.hawser.client.ClientSettings;
+import dev.hawser.client.ClientTuning;
+import dev.hawser.client.Connector;
+import dev.hawser.client.HawserClient;
 import dev.hawser.kernel.runtime.Dialer;
 import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
+import dev.hawser.net.ClientExecutors;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +18,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param onDismissal is run when the lane ends a session
  */
-record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener> acceptor, Runnable onDismissal)
+public record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Listener> acceptor, Runnable onDismissal)
         implements Dialer {
+    /** Starts a client, and does not wait for its session. */
+    public static HawserClient connect(
+            Loop lane, Function<Link, Link.Listener> acceptor, String address, String token, Runnable onDismissal) {
+        var settings = new ClientSettings(
+                List.of(address),
+                HttpApi.DEADLINE,
+                HttpApi.DEADLINE,
+                () -> token,
+                /* tls= */ false,
+                /* trustedCertificates= */ null,
+                HttpApi.WORKERS,
+                HttpApi.WORKERS,
+                ClientExecutors.forFolds(),
+                /* learnsGateways= */ false,
+                /* takesShortcuts= */ false,
+                /* operator= */ false,
+                ClientTuning.DEFAULT);
+        return Connector.start(
+                settings, List.of(), loop -> new InnerDialer(loop, lane, acceptor, onDismissal), () -> false);
+    }
+
     @Override
     public Link dial(String address, Link.Listener listener) {
         var atClient = new End(clientLoop, address, () -> {});

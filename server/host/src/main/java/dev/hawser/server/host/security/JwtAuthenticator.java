@@ -24,11 +24,14 @@ import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.host.config.Roles;
 import dev.hawser.server.host.config.SecurityConfig;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.Key;
+import java.security.MessageDigest;
 import java.text.ParseException;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -54,6 +57,12 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
 
     private static final DefaultJWTClaimsVerifier<SecurityContext> TIMES =
             new DefaultJWTClaimsVerifier<>(null, Set.of("exp"));
+
+    /** The server itself. A subject's owner is a keyed hash, so none can be chosen to equal this. */
+    private static final Identity SERVER = new Identity("hawser", 1, Identity.FOREVER, Identity.UNRESTRICTED.grants());
+
+    /** It never leaves this process. */
+    private final String ownToken = UUID.randomUUID() + "." + UUID.randomUUID();
 
     private final TokenKeys keys;
     private final Roles roles;
@@ -86,6 +95,11 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
                 new DefaultThreadFactory(name, true));
     }
 
+    /** Returns the token with which the server's own client has every right. */
+    public String ownToken() {
+        return ownToken;
+    }
+
     @Override
     public void authenticate(String token, Answer answer) {
         queue(helloCheckers, token, answer);
@@ -103,6 +117,10 @@ public final class JwtAuthenticator implements Authenticator, AutoCloseable {
         }
         if (token.length() > MAX_TOKEN_CHARS) {
             answer.reject(TOKEN_TOO_LONG);
+            return;
+        }
+        if (MessageDigest.isEqual(ownToken.getBytes(StandardCharsets.UTF_8), token.getBytes(StandardCharsets.UTF_8))) {
+            answer.accept(SERVER);
             return;
         }
         execute(checkers, answer, () -> check(token, answer, () -> checkAfterAFetch(checkers, token, answer)));

@@ -1,4 +1,4 @@
-package dev.hawser.cli.transfer;
+package dev.hawser.server.host.imports;
 
 import dev.hawser.client.backup.Spool;
 import dev.hawser.client.collections.InOrder;
@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param run counts how often the same file has been imported on purpose, from 1. A restore has 0
  * @param filler the number under which the share is closed, or 0 once applications may use it
- * @param next in a share that is in use, the key from which an unfinished import goes on. In a mark of {@link Progress}, a digest
+ * @param next in a share that is in use, the key from which an unfinished import goes on
  */
 public record LoadNote(State state, long run, long filler, Key next) {
-    static final String MAP = Notes.OF_IMPORTS;
+    public static final String MAP = Notes.OF_IMPORTS;
 
     private static final CollectionKey NOTES = CollectionKey.of(MAP, CollectionKind.STRING_MAP);
     private static final String STATE = "loadState";
@@ -50,10 +50,12 @@ public record LoadNote(State state, long run, long filler, Key next) {
         UNFINISHED,
         /** A restore has filled the share, which stays closed until an operator reopens it. */
         HELD,
-        FINISHED
+        FINISHED,
+        /** Only a {@link CommitNote} has this state. */
+        ABANDONED
     }
 
-    static LoadNote finished(long run) {
+    public static LoadNote finished(long run) {
         return new LoadNote(State.FINISHED, run, 0, Key.EMPTY);
     }
 
@@ -120,22 +122,22 @@ public record LoadNote(State state, long run, long filler, Key next) {
     }
 
     /** The transaction then depends on all of them. */
-    static Map<String, LoadNote> readAll(ShareWriter writer) {
+    public static Map<String, LoadNote> readAll(ShareWriter writer) {
         writer.dependOn(NOTES.range());
         return allIn(writer.base().pages());
     }
 
     /** The transaction then depends on the answer. */
-    static @Nullable LoadNote read(ShareWriter writer, String id) {
+    public static @Nullable LoadNote read(ShareWriter writer, String id) {
         return in(NOTES.keyOf(id), writer.get(NOTES.keyOf(id)));
     }
 
     /** A note is not data, so it is neither exported nor imported. */
-    static Pages removeAllFrom(Pages share) {
+    public static Pages removeAllFrom(Pages share) {
         return removeFrom(share, note -> true);
     }
 
-    static Pages removeFrom(Pages share, Predicate<LoadNote> isUnwanted) {
+    public static Pages removeFrom(Pages share, Predicate<LoadNote> isUnwanted) {
         List<Change> deletions = new ArrayList<>();
         InOrder.scan(share, NOTES.range(), (key, object) -> {
             LoadNote note = in(key, object);
@@ -146,16 +148,11 @@ public record LoadNote(State state, long run, long filler, Key next) {
         return share.with(deletions);
     }
 
-    /** Notes that a restore has closed the share, since a recovery had. */
-    public static void holdAfterARecovery(ShareWriter writer) {
-        new LoadNote(State.HELD, 0, Filling.BY_A_RESTORE, Key.EMPTY).write(writer, "recovery");
-    }
-
-    static void delete(ShareWriter writer, String id) {
+    public static void delete(ShareWriter writer, String id) {
         writer.write(new Change.Delete(NOTES.keyOf(id)));
     }
 
-    void write(ShareWriter writer, String id) {
+    public void write(ShareWriter writer, String id) {
         byte[] object = Stream.of(
                         Fields.of(STATE, Values.ofString(state.name())),
                         Fields.of("run", Values.ofLong(run)),
