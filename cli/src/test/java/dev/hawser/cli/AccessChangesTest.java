@@ -4,12 +4,18 @@ import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jwt.SignedJWT;
 import dev.hawser.ConnectionState;
 import dev.hawser.Hawser;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
+import dev.hawser.net.Tls;
 import dev.hawser.testkit.TestCluster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -213,6 +219,48 @@ class AccessChangesTest {
         ClusterPlan plan = ClusterPlan.servers(1).forRestore();
         security.serverSettings().forEach(plan::setting);
         return TestCluster.start(plan);
+    }
+
+    @Test
+    void anOperatorWhoRevokesTheirOwnTokenIsToldWhatHasHappened(@TempDir Path folder) throws IOException {
+        String token = security.token("ann", Duration.ofHours(1), "admin:*");
+        Path own = Files.writeString(folder.resolve("token"), token);
+
+        assertThat(hawser("revoke", "--token", own, "-c", addresses, "--trust", authority, "--token-file", own)
+                        .failed())
+                .contains("has taken effect", "another admin's token");
+
+        assertThatThrownBy(() -> connect(token)).hasMessageContaining("revoked");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKeptConnectionOfHttpIsRefusedAsSoonAsItsTokenHasEnded(boolean isRevoked) throws Exception {
+        HttpClient http = HttpClient.newBuilder()
+                .sslContext(Tls.trusting(authority))
+                .version(HttpClient.Version.HTTP_1_1)
+                .build();
+        cluster.connect().create("yard");
+        Duration life = isRevoked ? Duration.ofHours(1) : Duration.ofSeconds(3);
+        String token = security.token("ann", life, "read:*");
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create("https://" + addresses + "/v1/entries?share=yard&collection=slots"))
+                .header("Authorization", "Bearer " + token)
+                .build();
+        // On a starved machine the short token may have expired already.
+        assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .isIn(200, isRevoked ? 200 : 401);
+
+        if (isRevoked) {
+            operator("revoke", "--subject", "ann").succeeded();
+        } else {
+            Instant expiry =
+                    SignedJWT.parse(token).getJWTClaimsSet().getExpirationTime().toInstant();
+            await(() -> Instant.now().isAfter(expiry));
+        }
+
+        assertThat(http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())
+                .isEqualTo(401);
     }
 
     @Test

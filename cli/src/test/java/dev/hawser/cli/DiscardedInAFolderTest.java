@@ -3,13 +3,13 @@ package dev.hawser.cli;
 import static dev.hawser.cli.Ran.hawser;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Files;
-import dev.hawser.Share;
-import dev.hawser.server.host.imports.LoadNote;
-import dev.hawser.kernel.keys.Key;
-import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.Hawser;
+import dev.hawser.Share;
+import dev.hawser.client.raw.RawTransaction;
+import dev.hawser.kernel.keys.Key;
+import dev.hawser.server.host.imports.LoadNote;
 import dev.hawser.testkit.TestCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DiscardedInAFolderTest {
     @ParameterizedTest
     @CsvSource({"discard,false", "reopen,false", "discard,true", "reopen,true"})
-    void itStopsAtAClosedShareAndLeavesOutADiscardedOne(String fate, boolean wasImported, @TempDir Path temporary) throws Exception {
+    void itStopsAtAClosedShareAndLeavesOutADiscardedOne(String fate, boolean wasImported, @TempDir Path temporary)
+            throws Exception {
         Path folder = temporary.resolve("port");
         Path file = temporary.resolve("port.backup");
         try (var cluster = TestCluster.start(1);
@@ -71,13 +72,16 @@ class DiscardedInAFolderTest {
             Hawser operator = cluster.builder().asOperator().connect();
             operator.create("yard/A");
             hawser("backup", "-c", address, file).succeeded();
-            hawser("restore", "-c", address, file, "--shares", "yard/A", "--as", "yard/new").succeeded();
-            try (operator; var backup = new RunningBackup(address, folder)) {
+            hawser("restore", "-c", address, file, "--shares", "yard/A", "--as", "yard/new")
+                    .succeeded();
+            try (operator;
+                    var backup = new RunningBackup(address, folder)) {
                 backup.awaitThePresent();
                 Share restored = operator.open("yard/new");
                 operator.run(tx -> {
                     restored.map("slots", String.class).put(tx, "A1", "MSKU1");
-                    new LoadNote(LoadNote.State.FINISHED, 1, 0, Key.EMPTY).write(((RawTransaction) tx).writer("yard/new"), "copied");
+                    new LoadNote(LoadNote.State.FINISHED, 1, 0, Key.EMPTY)
+                            .write(((RawTransaction) tx).writer("yard/new"), "copied");
                 });
                 hawser(fate, "-c", address, "yard/new").succeeded();
                 if (fate.equals("reopen")) {
@@ -85,7 +89,9 @@ class DiscardedInAFolderTest {
                 }
                 backup.awaitThePresent();
 
-                assertThat(hawser("changes", "yard/*", "--from", folder).succeeded().contains("MSKU1"))
+                assertThat(hawser("changes", "yard/*", "--from", folder)
+                                .succeeded()
+                                .contains("MSKU1"))
                         .isEqualTo(fate.equals("reopen"));
             }
         }

@@ -8,6 +8,7 @@ import dev.hawser.HawserException;
 import dev.hawser.launch.ClusterPlan;
 import dev.hawser.launch.TrialSecurity;
 import dev.hawser.testkit.TestCluster;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -28,23 +29,8 @@ class WithdrawnKeyTest {
         TrialSecurity old = TrialSecurity.create(folder.resolve("old"), List.of());
         TrialSecurity next = TrialSecurity.create(folder.resolve("next"), List.of(), old.audience());
         var published = new AtomicReference<>(Files.readAllBytes(old.tokenKeys()));
-        var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        provider.createContext("/", exchange -> {
-            byte[] keys = Objects.requireNonNull(published.get());
-            exchange.sendResponseHeaders(keys.length == 0 ? 503 : 200, 0);
-            exchange.getResponseBody().write(keys);
-            exchange.close();
-        });
-        provider.start();
-        Map<String, String> settings = old.serverSettings();
-        settings.remove("security.token-key");
-        settings.put(
-                "security.jwks-url", "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
-        settings.put("security.token-issuer", "port");
-        ClusterPlan plan = ClusterPlan.servers(3).gateways(1);
-        for (var setting : settings.entrySet()) {
-            plan = plan.setting(setting.getKey(), setting.getValue());
-        }
+        HttpServer provider = provide(published);
+        ClusterPlan plan = secure(ClusterPlan.servers(3).gateways(1), old, provider);
 
         try (TestCluster cluster = TestCluster.start(plan)) {
             // The keys are saved at a fetch after the server has joined.
@@ -77,6 +63,58 @@ class WithdrawnKeyTest {
         } finally {
             provider.stop(0);
         }
+    }
+
+    @Test
+    void aRecoveredClusterHasItsKeysThoughTheProviderFails(@TempDir Path folder) throws Exception {
+        TrialSecurity keys = TrialSecurity.create(folder.resolve("keys"), List.of());
+        var published = new AtomicReference<>(Files.readAllBytes(keys.tokenKeys()));
+        HttpServer provider = provide(published);
+        try (TestCluster cluster = TestCluster.start(secure(ClusterPlan.servers(1), keys, provider))) {
+            while (!Files.exists(savedKeys(cluster, 1))) {
+                Thread.sleep(100);
+            }
+            cluster.stopServer(1);
+            published.set(new byte[0]);
+            Path config = cluster.folder().configFile(1);
+            Path sealed = folder.resolve("sealed");
+            Path recovered = folder.resolve("recovered");
+
+            Ran.hawser("recover", "seal", "--config", config, sealed).succeeded();
+            Ran.hawser("recover", "build", "--out", recovered, sealed).succeeded();
+            Ran.hawser("recover", "install", "--config", config, recovered).succeeded();
+
+            assertThat(savedKeys(cluster, 1)).exists();
+            cluster.startServer(1);
+            assertThat(admits(cluster.address(1), keys.authority(), keys)).isTrue();
+        } finally {
+            provider.stop(0);
+        }
+    }
+
+    /** It fails while nothing is published. */
+    private static HttpServer provide(AtomicReference<byte[]> published) throws IOException {
+        var provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        provider.createContext("/", exchange -> {
+            byte[] keys = Objects.requireNonNull(published.get());
+            exchange.sendResponseHeaders(keys.length == 0 ? 503 : 200, 0);
+            exchange.getResponseBody().write(keys);
+            exchange.close();
+        });
+        provider.start();
+        return provider;
+    }
+
+    private static ClusterPlan secure(ClusterPlan plan, TrialSecurity security, HttpServer provider) {
+        Map<String, String> settings = security.serverSettings();
+        settings.remove("security.token-key");
+        settings.put(
+                "security.jwks-url", "http://127.0.0.1:" + provider.getAddress().getPort() + "/keys");
+        settings.put("security.token-issuer", "port");
+        for (var setting : settings.entrySet()) {
+            plan = plan.setting(setting.getKey(), setting.getValue());
+        }
+        return plan;
     }
 
     private static Path savedKeys(TestCluster cluster, int server) {

@@ -1,23 +1,29 @@
 package dev.hawser.cli.admin;
 
 import com.nimbusds.jwt.SignedJWT;
+import dev.hawser.AccessDeniedException;
 import dev.hawser.cli.common.Cells;
 import dev.hawser.cli.common.ConnectOptions;
+import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.common.PrintingCommand;
 import dev.hawser.server.admin.ClusterStatus;
 import dev.hawser.server.admin.RevokeOrder;
 import dev.hawser.server.directory.Revocation;
 import dev.hawser.server.directory.Revocation.Kind;
+import dev.hawser.server.directory.Revocations;
 import dev.hawser.server.host.security.CheckedToken;
 import dev.hawser.server.host.security.TokenClaims;
 import java.nio.file.Path;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -33,6 +39,7 @@ import picocli.CommandLine.Option;
                         + " with 3 if it has recorded a --subject or --token-id that no session had, as that may be misspelt.")
 public final class RevokeCommand extends PrintingCommand {
     private static final int MATCHED_NO_SESSION = 3;
+    private static final Duration POLL = Duration.ofMillis(100);
 
     /** A token that does not say when it was issued counts as issued at 0. */
     private static final long NEVER = -1;
@@ -85,12 +92,35 @@ public final class RevokeCommand extends PrintingCommand {
                 operator.revocations().all().forEach(each -> out().println(describe(each)));
                 return 0;
             }
-            RevokeOrder.Done done = operator.revoke(RevokeOrder.of(revocation, now.getEpochSecond()));
+            RevokeOrder order = RevokeOrder.of(revocation, now.getEpochSecond());
+            RevokeOrder.Done done = cluster.isLockedOutBy(new Revocations(List.of(revocation)))
+                    ? revokeOwnToken(operator, order)
+                    : operator.revoke(order);
             if (done.sessions() == null && revocation.kind() == Kind.SUBJECT) {
                 requireInForce(revocation, done, oldGatewaysIn(operator.status()));
             }
             return report(revocation, done);
         }
+    }
+
+    /** The order ends the session that would get its answer. */
+    private RevokeOrder.Done revokeOwnToken(Operator operator, RevokeOrder order) {
+        CompletableFuture<RevokeOrder.Done> answer = CompletableFuture.supplyAsync(() -> operator.revoke(order));
+        while (!answer.isDone()) {
+            try {
+                cluster.builder().asOperator().connect().close();
+            } catch (AccessDeniedException refused) {
+                if (String.valueOf(refused.getMessage()).contains("revoked")) {
+                    throw new IllegalStateException(
+                            "The revocation has taken effect at a gateway, which therefore refuses your own token. So this command cannot"
+                                    + " confirm that it is recorded and in force everywhere. To be sure, repeat it with another admin's token.",
+                            refused);
+                }
+                throw refused;
+            }
+            LockSupport.parkNanos(POLL.toNanos());
+        }
+        return Futures.await(answer);
     }
 
     private static List<Integer> oldGatewaysIn(ClusterStatus status) {

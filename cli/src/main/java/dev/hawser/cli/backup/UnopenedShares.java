@@ -1,12 +1,12 @@
 package dev.hawser.cli.backup;
 
-import java.io.IOException;
-import java.nio.file.Path;
-import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.history.HistoryRecord;
 import dev.hawser.kernel.history.ListedShare;
+import dev.hawser.kernel.keys.Key;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.server.host.imports.LoadNote;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

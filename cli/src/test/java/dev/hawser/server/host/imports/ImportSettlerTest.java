@@ -34,12 +34,15 @@ class ImportSettlerTest {
                 importer.create(List.of("yard/A", "yard/B"));
                 var begun = new LoadNote(LoadNote.State.UNFINISHED, 1, FILLER, Key.EMPTY);
                 importer.run(tx -> {
-                    List.of("yard/A", "yard/B").forEach(name -> begun.write(((RawTransaction) tx).writer(name), "file"));
+                    List.of("yard/A", "yard/B")
+                            .forEach(name -> begun.write(((RawTransaction) tx).writer(name), "file"));
                     CommitNote.await(((RawTransaction) tx).writer("yard/A"), begun);
                 });
                 importer.setFiller(importer.closedShares(), ClosedShare.pinned(FILLER));
                 if (hasCommitted) {
-                    importer.run(tx -> assertThat(CommitNote.decide(((RawTransaction) tx).writer("yard/A"), LoadNote.State.FINISHED)).isNotNull());
+                    importer.run(tx -> assertThat(
+                                    CommitNote.decide(((RawTransaction) tx).writer("yard/A"), LoadNote.State.FINISHED))
+                            .isNotNull());
                 }
             }
             Hawser application = cluster.connect();
@@ -57,7 +60,8 @@ class ImportSettlerTest {
     }
 
     private static ImportSettler settlerOf(TestCluster cluster) throws ReflectiveOperationException {
-        Object server = ((Map<?, ?>) fieldOf(cluster, "running")).values().iterator().next();
+        Object server =
+                ((Map<?, ?>) fieldOf(cluster, "running")).values().iterator().next();
         return ((Collection<?>) fieldOf(server, "opened"))
                 .stream()
                         .filter(ImportSettler.class::isInstance)

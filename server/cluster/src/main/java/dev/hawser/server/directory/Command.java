@@ -327,17 +327,26 @@ public sealed interface Command extends Message {
 
     /** Revokes tokens, and forgets the revocations that have expired by a time in seconds since 1970. */
     @Kind(121)
-    record Revoke(Revocation revocation, @Fixed long expiredBy) implements Command {
+    record Revoke(
+            Revocation revocation,
+            @Fixed long expiredBy,
+            @Longer(185) boolean passesLimit) implements Command {
+        public static final int FIRST_VERSION_PAST_LIMIT = 12;
+
+        public Revoke(Revocation revocation, long expiredBy) {
+            this(revocation, expiredBy, false);
+        }
+
         @Override
         public DirectoryState applyTo(DirectoryState state) {
             Directory directory = state.directory();
-            return state.with(directory.with(directory.revocations().with(revocation, expiredBy)));
+            return state.with(directory.with(directory.revocations().with(revocation, expiredBy, passesLimit)));
         }
 
         /** Tells whether a directory with these revocations would take it. */
         public boolean fitsInto(Revocations recorded) {
             try {
-                recorded.with(revocation, expiredBy);
+                recorded.with(revocation, expiredBy, passesLimit);
                 return true;
             } catch (Refusal refusal) {
                 return false;

@@ -37,7 +37,7 @@ public record Revocations(List<Revocation> all) {
      * Adds a revocation, and forgets those that have expired. One with a time of issue lifts an earlier one without, and one of all tokens
      * replaces the last such.
      */
-    public Revocations with(Revocation added, long now) {
+    public Revocations with(Revocation added, long now, boolean passesLimit) {
         Refusal.unless(
                 !added.value().isEmpty() && added.value().length() <= MAX_VALUE_CHARS,
                 "a subject or a token's id has 1 to %d characters",
@@ -49,7 +49,7 @@ public record Revocations(List<Revocation> all) {
         }
         Revocations next = replacing(added, now);
         Refusal.unless(
-                next.all.size() <= MAX,
+                passesLimit || next.all.size() <= Math.max(MAX, all.size()),
                 "a cluster keeps at most %d revocations; withdraw the signing key instead",
                 MAX);
         return next;

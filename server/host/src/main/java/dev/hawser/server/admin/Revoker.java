@@ -40,6 +40,14 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
         return new Command.Revoke(revocation, secondsOf(loop) - TimeUnit.DAYS.toSeconds(1));
     }
 
+    /** A restore must bring all of its backup's, and the one order against all tokens is the way out of a full list. */
+    private Command.Revoke commandFor(Revocation revocation, Directory copy, boolean isRestoreStep) {
+        boolean passesLimit = (isRestoreStep || revocation.namesAll())
+                && copy.releases().version() >= Command.Revoke.FIRST_VERSION_PAST_LIMIT;
+        return new Command.Revoke(
+                revocation, commandFor(revocation, control.loop()).expiredBy(), passesLimit);
+    }
+
     private static long secondsOf(Loop loop) {
         return TimeUnit.MICROSECONDS.toSeconds(loop.wallMicros());
     }
@@ -52,7 +60,7 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
                 && commandFor(revocation, control.loop()).fitsInto(copy.revocations())
                 && hold.test(new HeldRevocation(revocation, givenAt(order, copy.revocations())));
         if (!isHeld) {
-            record(revocation, confirmation, answer);
+            record(commandFor(revocation, copy, false), confirmation, answer);
             return;
         }
         var hasEnded = new AtomicBoolean();
@@ -79,13 +87,16 @@ public record Revoker(Control control, Survey survey, Predicate<HeldRevocation> 
 
     /** Only has the directory record it, as a step of a restore must do nothing once the restore has ended. */
     void record(Revocation revocation, Confirmation confirmation, Answer<Object> answer) {
-        var unused = copyThatAllows(revocation);
+        record(commandFor(revocation, copyThatAllows(revocation), true), confirmation, answer);
+    }
+
+    private void record(Command.Revoke command, Confirmation confirmation, Answer<Object> answer) {
         control.client()
                 .order(
                         Orders.OPERATOR,
-                        commandFor(revocation, control.loop()),
+                        command,
                         confirmation,
-                        answer.after(directory -> awaitReach(revocation, directory, answer)));
+                        answer.after(directory -> awaitReach(command.revocation(), directory, answer)));
     }
 
     private Directory copyThatAllows(Revocation revocation) {

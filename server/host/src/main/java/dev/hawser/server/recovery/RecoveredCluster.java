@@ -9,6 +9,7 @@ import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ServerEntry;
 import dev.hawser.server.directory.copy.DirectoryFile;
 import dev.hawser.server.directory.copy.FolderLabel;
+import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.peers.HistorySources;
 import dev.hawser.server.store.history.CarriedHistory;
 import dev.hawser.server.store.history.HistorySettings;
@@ -227,6 +228,8 @@ public record RecoveredCluster(
         List<String> names = new ArrayList<>(disk.list());
         names.remove(FolderLabel.INSTALLING);
         names.remove(label.name());
+        // They are the provider's, which may be down too.
+        names.remove(SharedKeys.FILE);
         if (old != null) {
             names.removeAll(history.select(old.server(), kept));
             names.remove(old.sealedName());

@@ -4,6 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys for tokens that a gateway fetches, and gets from the other gateways while it cannot. No method blocks, and any thread may call it. */
 public interface SharedKeys {
+    /** The file of the data folder in which they are saved. */
+    String FILE = "fetched-token-keys";
+
     /**
      * A key set as somebody has fetched it.
      *

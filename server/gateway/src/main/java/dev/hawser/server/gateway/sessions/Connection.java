@@ -17,6 +17,7 @@ import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Catalog;
 import dev.hawser.server.directory.Directory;
 import dev.hawser.server.directory.ShareEntry;
+import dev.hawser.server.gateway.access.AdmittedLink;
 import dev.hawser.server.gateway.access.Identity;
 import dev.hawser.server.gateway.hub.Hub;
 import dev.hawser.server.gateway.lane.Bookmarks;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One link from a process: it checks the hello, then hands requests to a session, and ends when either side fails. */
-final class Connection implements Link.Listener {
+final class Connection implements AdmittedLink {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_ITEMS_PER_PACKET = Attempt.MAX_ITEMS;
     private static final int MAX_MESSAGES_PER_PACKET = 65_536;
@@ -462,6 +463,14 @@ final class Connection implements Link.Listener {
             dismiss(lackOfRoom);
         }
         session.checkToken();
+    }
+
+    @Override
+    public boolean isStillAdmitted() {
+        if (!closed && session != null) {
+            session.checkToken();
+        }
+        return !closed;
     }
 
     boolean isShortcut() {

@@ -7,6 +7,7 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.net.ClientExecutors;
 import dev.hawser.net.NettyLoop;
+import dev.hawser.server.gateway.access.AdmittedLink;
 import dev.hawser.server.json.JsonOutline;
 import dev.hawser.server.json.TypedJson;
 import io.netty.buffer.ByteBufUtil;
@@ -72,6 +73,9 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
             new BodyDropper(channel -> respondAndClose(channel, Answer.ofFailure(new HttpRoom.FullException())));
     private @Nullable HawserClient client;
     private String token = "";
+
+    /** The gateway's end of that client's latest link. The client itself would take a refusal of its token for a passing fault. */
+    private AtomicReference<Link.@Nullable Listener> session = new AtomicReference<>();
 
     /**
      * Is made for a connection of the lane.
@@ -208,14 +212,24 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     /** A proxy may send the requests of several callers over one connection. A session also ends when its token expires or is revoked. */
     private HawserClient clientFor(Channel channel, String wanted) {
-        if (client != null && token.equals(wanted) && client.state() == ConnectionState.CONNECTED) {
+        if (client != null
+                && token.equals(wanted)
+                && client.state() == ConnectionState.CONNECTED
+                && session.get() instanceof AdmittedLink link
+                && link.isStillAdmitted()) {
             return client;
         }
         closeClient();
         token = wanted;
+        var own = new AtomicReference<Link.@Nullable Listener>();
+        session = own;
         client = InnerDialer.connect(
                 lane,
-                acceptor,
+                link -> {
+                    Link.Listener accepted = acceptor.apply(link);
+                    own.set(accepted);
+                    return accepted;
+                },
                 addressOf(channel),
                 wanted,
                 () -> Objects.requireNonNull(onDismissal.get()).run());

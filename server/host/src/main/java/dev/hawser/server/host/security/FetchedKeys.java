@@ -1,6 +1,7 @@
 package dev.hawser.server.host.security;
 
 import com.nimbusds.jose.util.BoundedInputStream;
+import dev.hawser.server.gateway.access.SharedKeys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -50,7 +51,7 @@ final class FetchedKeys implements TokenKeys.Source {
     FetchedKeys(URI address, Path dataFolder, BooleanSupplier maySave) throws IOException {
         this.maySave = maySave;
         this.address = address.toURL();
-        saved = dataFolder.resolve("fetched-token-keys");
+        saved = dataFolder.resolve(SharedKeys.FILE);
     }
 
     @Override
