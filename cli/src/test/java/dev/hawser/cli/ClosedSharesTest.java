@@ -163,6 +163,19 @@ class ClosedSharesTest {
     @ExpectedToFail(
             value = "journal/bugs/a-consumer-gets-the-parts-of-an-import.md",
             withExceptions = AssertionError.class)
+    void soItDoesIfAnEarlierRunHasHalfFilledTheShare() throws Exception {
+        SharedMap<Integer, Box> used = importAPart();
+        hawser.run(tx -> used.delete(tx, 0));
+        run("import", lines).succeeded();
+
+        assertThat(hawser.history(HistoryQuery.of("yard/new").collection("boxes")))
+                .hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-consumer-gets-the-parts-of-an-import.md",
+            withExceptions = AssertionError.class)
     void aConsumerGetsAnImportThatNoCommitHoldsAsOne() throws Exception {
         Files.write(
                 lines,
