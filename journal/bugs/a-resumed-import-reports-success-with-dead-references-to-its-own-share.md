@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** The command took its new shares for lost only if a name was missing.
 
-**Fix.** The marks hold a digest of the new shares' names and generations, and a repeat that finds others is refused. See [the decision](../decisions/cli/closed-shares.md#abandoned-imports).
+**Fix.** The marks hold a digest of the new shares' names and generations, and a repeat that finds others is refused. See [the decision](../decisions/cli/closed-shares.md#abandoned-imports). The marks have since given way to [one note in a closed share](an-import-killed-at-its-commit-leaves-its-shares-closed.md), so that no share which is missing after the commit is filled again unasked.
 
 **Cost.** Each mark holds 32 bytes more, until the new shares open.
 

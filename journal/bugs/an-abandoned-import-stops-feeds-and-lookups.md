@@ -12,4 +12,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Cost.** Those readers still wait for the five minutes. A later run fills the shares from the start. A running import logs one command in the directory every 30 s, and one that has both new shares and shares in use makes one more commit.
 
-**Test.** `ClosedSharesTest.anImportsSharesLapseOnlyOnceItIsGoneAndNoFeedHasTheirCommits` in the simulation, `ClosedSharesTest.noShareOpensIfAnotherOfItsImportHasBeenDiscarded`, and `ImporterTest.newSharesThatLapseAfterTheCommitToThoseInUseAreFilledAgain`.
+**Test.** `ClosedSharesTest.anImportsSharesLapseOnlyOnceItIsGoneAndNoFeedHasTheirCommits` in the simulation, `ClosedSharesTest.noShareOpensIfAnotherOfItsImportHasBeenDiscarded`, and `ImporterTest.newSharesThatAreDeletedAfterTheCommitToThoseInUseComeBackOnlyIfAskedFor`.

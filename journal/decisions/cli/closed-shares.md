@@ -74,10 +74,26 @@ The marks only let a second run mend what a lapse had torn. Now no lapse follows
 |---|---|
 | Create the shares pinned, if the import has shares in use | It needs no message, but a kill during a long fill would stop feeds until an operator acts |
 | Open the new shares before the commit | A container that the file moves into one of them would be in two slots |
-| The directory reads the notes, and opens or discards | It is the whole cure, and [is still to be tried](../../bugs/an-import-killed-at-its-commit-leaves-its-shares-closed.md) |
+| The directory reads the notes, and opens or discards | It is the whole cure, which came [later](#the-note-that-decides) |
 | **One message just before the commit** | Chosen |
 
 A pinned share has a positive number that is derived from its import's, so the directory's entry keeps its form. The number of restores cannot be derived so, and no writer can make a restored share lapse. A plain refusal of the commit, as by a unique index, takes the pin away again.
+
+## The note that decides
+
+Pinned shares [stayed closed for good](../../bugs/an-import-killed-at-its-commit-leaves-its-shares-closed.md) if their command was killed.
+
+| Option | Verdict |
+|---|---|
+| The pin names the transaction, and the directory resolves it | The id would have to be stored, and outcomes expire |
+| The server reads the marks in the shares in use | It does not know those shares, and would act on names that a writer has given it |
+| The directory's leader runs the transaction | It may be a store without a gateway, and has no client |
+| Give up by taking the pin away | A second run may pin and commit before that arrives |
+| **A note in one closed share, and a client in each gateway** | Chosen |
+
+The note awaits the commit, and then says for ever that it has taken place or that the import is abandoned. Time only says when a gateway tries, so a wrong guess costs a live import its run, and never tears it. An abandoned note is repeated in all shares before any is deleted, so a discard that is interrupted or partial is finished later. On a secured cluster the gateway's client has a random token that never leaves its process.
+
+This replaced the marks above, and the return of the pin. With it no share is discarded after the commit, so a missing one has been deleted on purpose.
 
 ## One commit
 
