@@ -11,6 +11,7 @@ import dev.hawser.server.gateway.access.Authenticator;
 import dev.hawser.server.host.config.SecurityConfig;
 import dev.hawser.server.host.config.ServerConfig;
 import dev.hawser.server.host.config.StartupException;
+import dev.hawser.server.host.imports.ImportSettler;
 import dev.hawser.server.host.monitor.LiveMeters;
 import dev.hawser.server.host.monitor.Monitor;
 import dev.hawser.server.host.monitor.ServerMetrics;
@@ -113,6 +114,9 @@ public final class HostedServer {
         Port port = keep(opened, new Port(config, world.networkLoop(), services));
         if (tls != null) {
             warnOfExpiry(tls, world.networkLoop());
+        }
+        if (config.member().gateway()) {
+            keep(opened, ImportSettler.start(server, tokens == null ? "" : tokens.ownToken()));
         }
         if (config.monitor() != null && meters != null) {
             var metrics =
