@@ -12,4 +12,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Cost.** One more check of the token for each request, on the same thread. A session makes it for every packet anyway.
 
-**Test.** `AccessChangesTest.aKeptConnectionOfHttpIsRefusedAsSoonAsItsTokenHasEnded`. Its case of a revocation failed before, and real processes showed both.
+**Test.** `AccessChangesTest.aKeptConnectionOfHttpIsRefusedAsSoonAsItsTokenHasEnded`. Both its cases failed without the fix.

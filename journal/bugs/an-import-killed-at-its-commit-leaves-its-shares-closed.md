@@ -12,4 +12,4 @@ Reports: none. Harm: hang. State: fixed.
 
 **Cost.** The commit touches one more share, and the import has one transaction fewer. Each gateway has a thread that looks at the directory's changes every five seconds. A new share that an operator deletes by its id after the commit comes back only with `--again`. The shares of an earlier cluster still wait for an operator, since a recovery may have lost either side of the commit. So do those whose note was deleted with its share, and those that a build without the note has pinned.
 
-**Test.** `ImportSettlerTest` on running servers, with and without security. In `ImporterTest`, `theyGoIfThatCommitIsLostWithTheCommand`, the generated `wheneverAPinnedImportIsKilledOrGivenUpItEndsWholeOrNotAtAll`, and the four tests after it. The generated one and `aCommitThatComesAfterItsImportWasGivenUpChangesNothing` failed when the commit left the note alone. On two real servers, of two imports that were killed at their commits, one had its 700 shares opened and the other its share discarded.
+**Test.** `ImportSettlerTest` on running servers, with and without security. In `ImporterTest`, `theyGoIfThatCommitIsLostWithTheCommand`, the generated `wheneverAPinnedImportIsKilledOrGivenUpItEndsWholeOrNotAtAll`, and the four tests after it. Those five failed when the commit and `discard` left the note alone, and the first when the gateway could not use its client. On two real servers, of two imports that were killed at their commits, one had its 700 shares opened and the other its share discarded.

@@ -232,7 +232,8 @@ public final class HttpApi extends SimpleChannelInboundHandler<FullHttpRequest> 
                 },
                 addressOf(channel),
                 wanted,
-                () -> Objects.requireNonNull(onDismissal.get()).run());
+                () -> Objects.requireNonNull(onDismissal.get()).run(),
+                () -> false);
         return client;
     }
 

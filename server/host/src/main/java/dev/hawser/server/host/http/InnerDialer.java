@@ -9,6 +9,7 @@ import dev.hawser.kernel.runtime.Link;
 import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.net.ClientExecutors;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,12 @@ public record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Li
         implements Dialer {
     /** Starts a client, and does not wait for its session. */
     public static HawserClient connect(
-            Loop lane, Function<Link, Link.Listener> acceptor, String address, String token, Runnable onDismissal) {
+            Loop lane,
+            Function<Link, Link.Listener> acceptor,
+            String address,
+            String token,
+            Runnable onDismissal,
+            BooleanSupplier mayBlock) {
         var settings = new ClientSettings(
                 List.of(address),
                 HttpApi.DEADLINE,
@@ -38,7 +44,7 @@ public record InnerDialer(Loop clientLoop, Loop laneLoop, Function<Link, Link.Li
                 /* operator= */ false,
                 ClientTuning.DEFAULT);
         return Connector.start(
-                settings, List.of(), loop -> new InnerDialer(loop, lane, acceptor, onDismissal), () -> false);
+                settings, List.of(), loop -> new InnerDialer(loop, lane, acceptor, onDismissal), mayBlock);
     }
 
     @Override

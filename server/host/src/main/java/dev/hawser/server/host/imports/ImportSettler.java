@@ -1,6 +1,7 @@
 package dev.hawser.server.host.imports;
 
 import dev.hawser.client.HawserClient;
+import dev.hawser.net.NettyLoop;
 import dev.hawser.server.Server;
 import dev.hawser.server.directory.Answer;
 import dev.hawser.server.directory.Directory;
@@ -56,7 +57,12 @@ public final class ImportSettler implements AutoCloseable {
 
     private static HawserClient connect(Server server, String token) {
         return InnerDialer.connect(
-                server.lanes().get(0), link -> server.accept(0, link), "this server", token, () -> {});
+                server.lanes().get(0),
+                link -> server.accept(0, link),
+                "this server",
+                token,
+                () -> {},
+                NettyLoop::prepareToBlock);
     }
 
     /** A recovery may have lost a commit that applications have seen, so an operator decides on the shares of an earlier cluster. */
