@@ -208,6 +208,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A feed read a key whose components were reordered](a-feed-reads-a-reordered-key.md) | 61 | wrong answer | fixed |
 | [A filtered list keeps showing an edit whose transaction was aborted](a-filtered-list-keeps-an-aborted-edit.md) | 51 | wrong answer | fixed |
 | [A restore that has finished is told to make a new cluster](a-finished-restore-is-told-to-make-a-new-cluster.md) | none | wrong answer | fixed |
+| [`changes --from` gives the commits of a restore that was discarded](a-folder-gives-a-discarded-restore.md) | none | wrong answer | fixed |
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
 | [A fetch sees half of a commit after a change of leader](a-former-leader-tears-a-fetch.md) | none | wrong answer | fixed |
@@ -533,6 +534,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A full batch drops a decided commit, and its shares stand still](a-full-batch-drops-a-decided-commit.md) | none | hang | fixed |
 | [A move in a full cluster hangs, and its share cannot be deleted](a-full-cluster-cannot-delete-a-moving-share.md) | none | hang | fixed |
 | [A gateway waits for ever for a share in a group that has lost all trace of it](a-gateway-waits-for-a-group-that-lost-a-share.md) | none | hang | fixed |
+| [A request on a kept HTTP connection hangs when its token has ended](a-kept-connection-hangs-when-its-token-ends.md) | none | hang | fixed |
 | [A backup of many shares cannot survive the loss of its session](a-large-backup-cannot-reconnect.md) | none | hang | fixed |
 | [A large commit sets off elections](a-large-commit-sets-off-elections.md) | none | hang | fixed |
 | [A large share with deletes never finishes its move](a-large-share-never-finishes-its-move.md) | K14 S8 | hang | fixed |
@@ -551,6 +553,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A server's pause stalls the move of a share](a-pause-stalls-a-move.md) | seed 1000700118 | hang | fixed |
 | [In an unopened share, a Java body that drew a fresh key never committed](a-put-under-a-fresh-key-never-commits-unopened.md) | a tester | hang | fixed |
 | [A reader of all shares changed gateways, and its view stood still for 37 s](a-reader-of-all-shares-stands-still.md) | none | hang | partly fixed |
+| [A recovery during the provider's outage lets nobody in](a-recovery-loses-the-fetched-keys.md) | none | hang | fixed |
 | [A replica fetches checkpoints for ever](a-replica-fetches-checkpoints-for-ever.md) | K16 | hang | fixed |
 | [A restart beside a cut path stops a group, and the status gives no warning](a-restart-beside-a-cut-path.md) | none | hang | fixed |
 | [A restore locks its own operator out](a-restore-locks-its-operator-out.md) | issue 78 | hang | fixed |
@@ -564,7 +567,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A TypeScript call waits out its deadline after a short outage of its group](an-attempt-is-not-repeated-in-typescript.md) | none | hang | fixed |
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
 | [An import beside others stalls for two minutes](an-import-beside-others-stalls-for-two-minutes.md) | none | hang | fixed |
-| [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | open |
+| [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | fixed |
 | [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
 | [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
@@ -593,6 +596,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Python waited for good on three refusals that would last](python-waits-for-good-on-a-lasting-refusal.md) | none | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
+| [Revoking one's own token ends in a timeout](revoking-ones-own-token-ends-in-a-timeout.md) | none | hang | fixed |
 | [The guide's `settle` spins on an interrupted thread](settle-spins-after-an-interrupt.md) | C19 | hang | fixed |
 | [A process waits for minutes beside a store that it can reach](slow-search-for-a-reachable-server.md) | K9 P9 | hang | fixed |
 | [With one node down, `helm upgrade` stops the last server, and the cluster stays down](the-charts-repair-job-stops-the-last-server.md) | issue 61 | hang | fixed |
@@ -640,6 +644,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An overfull cluster refuses resolves while the outcomes expire](a-full-cluster-lets-outcomes-expire-unasked.md) | none | broken promise | fixed |
 | [After a rolling restart of a full cluster, every `find` fails](a-full-cluster-loses-find-at-a-restart.md) | none | broken promise | fixed |
 | [A full cluster stays full if it gets fewer new stores than it has replicas](a-full-cluster-needs-three-new-stores.md) | none | broken promise | open |
+| [A backup with 4,096 revocations cannot be restored](a-full-list-of-revocations-stops-a-restore.md) | none | broken promise | fixed |
 | [A gateway says that it is ready while it refuses commits for lack of stores](a-gateway-is-ready-while-it-refuses-commits.md) | the simulation | broken promise | fixed |
 | [A gateway keeps the leases of deleted shares](a-gateway-keeps-the-leases-of-deleted-shares.md) | none | broken promise | fixed |
 | [A gateway reorders a chain, so a backlog fails with no fault](a-gateway-reorders-a-chain-so-a-backlog-fails-with-no-fault.md) | a tester | broken promise | fixed |
