@@ -38,4 +38,6 @@ Messages count twice, as they are copied on their way. Large work leaves an eigh
 **Its cost.** Each piece of work updates one more shared counter. With 54 callers of all kinds for 15 s, five large commits passed both before and after, and listings and admin requests, which reserve 1 MB each, about half as often. Small commits took the same 0.2 to 0.8 s.
 Open shares that take nearly all of the room now keep the largest commits out. The account bounds what is let in. A gateway's tails and a follower's log also grow by commits that other servers let in, and have their own limits for that.
 
+With 182 MB live, a heap of 256 MB still has little slack under such a crowd, and its threads wait for the collector at times.
+
 **Test.** `AllRequestsAtOnceTest` sends such crowds to a real server, and its second case ran out of memory without the fix. `AllBudgetsTest` fills the budgets of a hundred drawn heaps, and failed when they were not charged to the account. `FoldedChangesTest` and `ParsedBodyTest` hold the counts of folds and bodies.

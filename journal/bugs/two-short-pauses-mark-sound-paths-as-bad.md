@@ -13,4 +13,4 @@ Servers of 0.6.0 already skip such a message and return the receipt.
 
 **Cost.** A bad path is sent 64 KB a second, of which next to nothing leaves. Calls no longer wait each minute while such a path is tried again, and a mended path is used again within about a second.
 
-**Test.** `NettyMeshTest.aSuspectedPathIsTrustedAsSoonAsItCarriesLargePackets` ran out of time without the fix. On real servers, eight pauses then left no warning and a sound status, and the later cut failed none of 475 calls.
+**Test.** `NettyMeshTest.aSuspectedPathIsTrustedAsSoonAsItCarriesLargePackets` ran out of time without the fix. On real servers, eight pauses then left no warning and a sound status, and the later cut failed none of 475 calls. With a follower whose link really lost its large packets, all 688 calls committed.

@@ -45,7 +45,8 @@ These were seen once or only read, and none has been isolated. Some may have gon
 
 ### Servers
 
-- A commit of 10 MB over 40 Mbit/s was sent two or three times, and one of 20 MB kept a view still for 29 s.
+- A commit of 10 MB over 40 Mbit/s was sent two or three times, and one of 20 MB kept a view still for 29 s. **No needless repeat was found.** On real servers a gateway sent twice the commit's size, but a trace showed one attempt, and the rest fits the frame to the writer. A third copy came only in runs with a change of leader.
+  We first blamed a poll that overtakes the vote, and waiting for three polls changed nothing. With all links at 40 Mbit/s, 20 MB took 27 to 30 s. Twenty of those are its five transfers in a row: to the leader, to two followers, back to the gateway, and to the process.
 - On a path that loses large packets, both ends stay far behind in each other's groups. About 30 calls of 0.6.0's clients were refused on such a path.
 - With a round trip of 400 ms between servers, one dead follower had 8 calls refused.
 - A firewall that blocks only new connections leaves the heartbeats sound.
