@@ -66,7 +66,7 @@ class FramesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"20, 20", "70, 20", "100, 28", "150, 36", "600, 36"})
+    @CsvSource({"20, 20", "70, 20", "100, 28", "150, 36", "300, 36", "600, 36"})
     void aCrowdsFramesAreSpreadOverABeatThatGrowsWithIt(int sessions, int beatMillis) {
         List<ScriptedProcess> crowd = crowdOf(sessions);
         var lastFrameAt = new int[sessions];
