@@ -13,6 +13,8 @@ import dev.hawser.replication.message.Message;
 import dev.hawser.replication.world.Mailbox;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Commits, elections and their timing, in simulated time. */
 class LeadingTest {
@@ -118,6 +120,40 @@ class LeadingTest {
         cluster.commit(60);
 
         assertThat(cluster.awaitLeader().id()).isNotEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 300", "3, 1000", "5, 300", "5, 1000"})
+    void aBusyLeaderWithACrawlingDiskHandsOverAndRests(int replicas, int syncMillis) {
+        Cluster busy = Cluster.of(replicas);
+        Node crawling = busy.node(1);
+        crawling.walLoop().delayEachTask(Micros.ofMillis(syncMillis));
+
+        flood(busy, 2_000);
+
+        assertThat(busy.awaitLeader().id()).isNotEqualTo(1);
+        assertThat(crawling.status().resting()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, 300, 300", "350, 300, 320", "1000, 900, 1100", "300, 1, 1000", "15, 1, 1"})
+    void aBusyLeaderStaysUnlessItsDiskAloneHoldsUpTheGroup(int ownMillis, int secondMillis, int thirdMillis) {
+        int term = cluster.node(1).status().term();
+        cluster.node(1).walLoop().delayEachTask(Micros.ofMillis(ownMillis));
+        cluster.node(2).walLoop().delayEachTask(Micros.ofMillis(secondMillis));
+        cluster.node(3).walLoop().delayEachTask(Micros.ofMillis(thirdMillis));
+
+        flood(cluster, 10_000);
+
+        assertThat(cluster.nodes()).allMatch(node -> node.status().term() == term);
+    }
+
+    /** Proposes a window's worth in each 80 ms. */
+    private static void flood(Cluster flooded, int millis) {
+        for (int passed = 0; passed < millis; passed += 5) {
+            flooded.leader(0).ifPresent(leader -> leader.propose(0, 500));
+            flooded.runMillis(5);
+        }
     }
 
     @Test

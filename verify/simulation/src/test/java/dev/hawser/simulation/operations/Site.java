@@ -38,10 +38,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Simulated store servers, and an operator who runs them. Each call runs the simulation until it has its answer. */
 final class Site {
@@ -59,7 +62,15 @@ final class Site {
     /** By server, the size from which Raft's messages to it are lost. */
     private final Map<Integer, Integer> starved = new TreeMap<>();
 
-    private record Starving(Mesh mesh, Map<Integer, Integer> starved) implements Mesh {
+    /** The servers to and from which only small packets get through. */
+    private final Set<Integer> badlyLinked = new TreeSet<>();
+
+    private record Starving(Mesh mesh, Map<Integer, Integer> starved, Set<Integer> badlyLinked) implements Mesh {
+        @Override
+        public boolean hasBadPathTo(int server) {
+            return badlyLinked.contains(server) || badlyLinked.contains(self());
+        }
+
         @Override
         public int self() {
             return mesh.self();
@@ -139,7 +150,7 @@ final class Site {
         SimulatedProcess process = newProcess(host(id));
         var world = new BareWorld(
                 name -> process.newLoop(name, 100),
-                new Starving(meshes.join(id, process), starved),
+                new Starving(meshes.join(id, process), starved, badlyLinked),
                 disk(id).mount(process),
                 new Usage(1, 2));
         ServerSettings settings = ServerSettings.of(Objects.requireNonNull(members.get(id)), List.of(1, 2, 3))
@@ -236,6 +247,12 @@ final class Site {
         return () -> starved.remove(id);
     }
 
+    /** Has all meshes report the paths to and from these servers as bad. Returns what mends them. */
+    Runnable reportBadLinksOf(Integer... ids) {
+        badlyLinked.addAll(List.of(ids));
+        return badlyLinked::clear;
+    }
+
     void makeLate(int id, long micros) {
         meshes.makeLate(id, micros);
     }
@@ -304,6 +321,13 @@ final class Site {
         return await(server(id).report()).replicas().stream()
                 .map(ReplicaReport::group)
                 .toList();
+    }
+
+    Map<Integer, Integer> termsOfGroupsLedBy(int id) {
+        return await(server(id).report()).replicas().stream()
+                .filter(replica -> replica.status().leader() == id)
+                .collect(Collectors.toMap(
+                        ReplicaReport::group, replica -> replica.status().term()));
     }
 
     long groupsLedBy(int id) {

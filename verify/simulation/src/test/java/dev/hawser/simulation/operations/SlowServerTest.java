@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.Server;
 import dev.hawser.server.admin.ClusterStatus;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A server that answers but does not keep up. Restarting another meanwhile would stop their groups. */
@@ -25,6 +26,37 @@ class SlowServerTest {
         site.runFor(14);
         assertThat(site.settle().problems()).isEmpty();
         assertThat(site.server(3).isReady()).isTrue();
+    }
+
+    @Test
+    void aServerWhoseLinkLosesLargePacketsLeadsNothingUntilItIsMended() {
+        long ledBefore = site.groupsLedBy(1);
+        assertThat(ledBefore).isPositive();
+
+        Runnable mend = site.reportBadLinksOf(1);
+        site.runFor(3);
+
+        for (int second = 0; second < 20; second++) {
+            assertThat(site.termsOfGroupsLedBy(1)).isEmpty();
+            site.runFor(1);
+        }
+        mend.run();
+        site.settle();
+        assertThat(site.groupsLedBy(1)).isEqualTo(ledBefore);
+    }
+
+    @Test
+    void noLeadMovesIfAllLinksAreBadOrOneIsForAMoment() {
+        Map<Integer, Integer> before = site.termsOfGroupsLedBy(1);
+
+        Runnable mend = site.reportBadLinksOf(1);
+        site.runFor(1);
+        mend.run();
+        site.runFor(3);
+        site.reportBadLinksOf(1, 2);
+        site.runFor(20);
+
+        assertThat(site.termsOfGroupsLedBy(1)).isNotEmpty().isEqualTo(before);
     }
 
     @Test
