@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param electors the voters by its newest entry, committed or not, of whom it needs a majority to be elected
  * @param waitingFor while rejoining, the servers that it has yet to hear from
  * @param loss why it may lack confirmed data, until it has caught up. It takes no part in elections meanwhile
- * @param resting whether it has lately given up the lead for its narrow link, and should not be handed it back yet
+ * @param resting whether it has lately given up the lead for its narrow link or its slow disk, and should not be handed it back yet
  */
 public record ReplicaStatus(
         Role role,

@@ -57,7 +57,7 @@ public record ReplicationSettings(
         return 5 * electionTimeoutMicros;
     }
 
-    /** Returns how long a replica that has given way for its narrow link is not handed the lead again. */
+    /** Returns how long a replica that has given way for its narrow link or its slow disk is not handed the lead again. */
     public long restMicros() {
         return 600 * heartbeatMicros;
     }

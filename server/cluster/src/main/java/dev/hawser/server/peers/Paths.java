@@ -38,8 +38,8 @@ public final class Paths implements Mesh {
     private final Leaders leaders;
     private final LeaseHolders leaseHolders = new LeaseHolders();
 
-    /** Whom each server has last said that it misses. Only the control loop uses it. */
-    private final Map<Integer, ToServer.Gaps> gapsByServer = new HashMap<>();
+    /** Whom each other server has last said that it misses. */
+    private final Map<Integer, ToServer.Gaps> gapsByServer = new ConcurrentHashMap<>();
 
     /** The large parcels that this server is passing on for others. Only the control loop uses it. */
     private final Set<Relayed> relaying = new LinkedHashSet<>();
@@ -161,6 +161,22 @@ public final class Paths implements Mesh {
         inTouch = those(others, peer -> !liveness.isUnheard(peer) && !missesSelf(peer));
         countCuts(others);
         return new ToServer.Gaps(those(others, this::misses), those(others, this::missesSelf));
+    }
+
+    /** Tells whether the server has sound paths to enough of the voters for a majority, as far as this one and they can tell. */
+    public boolean reachesMajority(int server, List<Integer> voters) {
+        long reached = voters.stream()
+                .filter(voter -> voter == server || !(isMissedBy(voter, server) || isMissedBy(server, voter)))
+                .count();
+        return reached > voters.size() / 2;
+    }
+
+    private boolean isMissedBy(int missed, int server) {
+        if (server == self()) {
+            return misses(missed);
+        }
+        ToServer.Gaps gaps = gapsByServer.get(server);
+        return gaps != null && gaps.unheard().contains(missed);
     }
 
     /** Tells whether a third server reaches one that this server does not. */

@@ -21,6 +21,10 @@ final class LeadTransfers {
     private static final int HAND_OVER_PAUSE_TICKS = 30;
     private static final int FIRST_HAND_OVER_PAUSE_TICKS = 10;
     private static final int URGENT_HAND_OVER_PAUSE_TICKS = 5;
+
+    /** What a pause of its own makes the others say of a leader has passed by then. */
+    private static final int CUT_OFF_TICKS = 20;
+
     private static final long EXPLANATION_PERIOD_MICROS = Micros.ofSeconds(60);
 
     /** A follower of a busy group takes about this long to practise leading. */
@@ -38,6 +42,7 @@ final class LeadTransfers {
     private long nextExplanationMicros = Long.MIN_VALUE;
     private int handOvers;
     private boolean stopping;
+    private int cutOffTicks;
     private int lastLeader;
     private long nextYieldMicros = Long.MIN_VALUE;
 
@@ -57,6 +62,7 @@ final class LeadTransfers {
 
     /** A server that is stopping hands over before its heartbeat says so, and must not be handed the lead straight back. */
     void tickAsFollower(int leader) {
+        cutOffTicks = 0;
         lastLeader = leader == 0 || leader == control.self() ? lastLeader : leader;
         if (!stopping) {
             nextHandOverMicros = Math.max(
@@ -65,17 +71,22 @@ final class LeadTransfers {
         }
     }
 
-    /** Hands the lead over if that is due. A leader is stuck if it has long been unable to apply its log. */
+    /**
+     * Hands the lead over if that is due. A leader is stuck if it has long been unable to apply its log. One whose paths carry only small
+     * messages keeps its followers content, and gets no commit, so it leaves the lead to a voter with better ones.
+     */
     void tickAsLeader(ReplicaStatus status, Layout layout, boolean isStuck) {
+        Paths paths = control.paths();
+        cutOffTicks = paths.reachesMajority(control.self(), status.voters()) ? 0 : cutOffTicks + 1;
         boolean isNew = lastLeader != 0;
         if (!isNew && loop.nowMicros() < nextHandOverMicros) {
             return;
         }
         GroupEntry entry = layout.group(group);
-        Paths paths = control.paths();
         List<Integer> active = layout.activeStores();
         List<Integer> fit = status.voters().stream()
                 .filter(voter -> voter != control.self() && paths.liveness().isFitToLead(voter, group))
+                .filter(voter -> paths.reachesMajority(voter, status.voters()))
                 .toList();
         List<Integer> welcome = fit.stream()
                 .filter(voter -> active.contains(voter) && entry.wanted().contains(voter))
@@ -89,7 +100,7 @@ final class LeadTransfers {
         }
         if (loop.nowMicros() < nextHandOverMicros) {
             return;
-        } else if (stopping || isStuck) {
+        } else if (stopping || isStuck || cutOffTicks >= CUT_OFF_TICKS) {
             handOver(
                     withTimeToSpare(welcome.isEmpty() ? fit : welcome),
                     control.paths().silence().microsOf(URGENT_HAND_OVER_PAUSE_TICKS));

@@ -55,11 +55,7 @@ final class CommandQueue {
         while (!window.isEmpty() && window.getFirst().index() <= settledIndex) {
             windowBytes -= window.removeFirst().sizeBytes();
         }
-        while (!commands.isEmpty()
-                && !resting
-                && windowBytes < (long) WINDOW_ENTRY_SIZES * entryBytes
-                && window.size() < windowEntries
-                && logHasRoom()) {
+        while (!commands.isEmpty() && !resting && !isWindowFull() && logHasRoom()) {
             Entry entry = raft.replicate(nextPart());
             window.add(entry);
             windowBytes += entry.sizeBytes();
@@ -67,6 +63,15 @@ final class CommandQueue {
                 rest((long) (leastFillMicros * checkpointer.shareOfLog(entry)));
             }
         }
+    }
+
+    /** Tells whether nothing more can be appended, though the followers have committed all that was. */
+    boolean awaitsOwnDiskAlone() {
+        return isWindowFull() && window.getLast().index() <= raft.commitIndex();
+    }
+
+    private boolean isWindowFull() {
+        return windowBytes >= (long) WINDOW_ENTRY_SIZES * entryBytes || window.size() >= windowEntries;
     }
 
     long restsUntilMicros() {

@@ -183,7 +183,7 @@ final class Context {
         restsUntilMicros = listenedMicros + settings.restMicros();
     }
 
-    /** See {@link LinkTrials}. */
+    /** Tells whether its link, by the {@link LinkTrials}, or its disk has lately held up a group that it led. */
     boolean hasGivenWayLately() {
         return listenedMicros < restsUntilMicros;
     }
