@@ -541,6 +541,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A founder that comes late to its group counts as a lost disk](a-late-founder-counts-as-a-lost-disk.md) | found while checking the fixes for K6 and R3 | hang | fixed |
 | [A leader restarts itself for ever if the library's snapshot falls inside a long command](a-leader-restarts-itself-for-ever.md) | R13 | hang | fixed |
 | [A leader whose large messages do not get through keeps its place](a-leader-that-cannot-replicate-keeps-its-place.md) | none | hang | fixed |
+| [A leader whose link lost large packets kept the lead, and its group served nobody](a-leader-whose-link-loses-large-packets-stops-its-group.md) | none | hang | fixed |
 | [A learner that is added again in the same term never catches up](a-learner-that-is-added-again-never-catches-up.md) | R12 | hang | fixed |
 | [One cut and one crash during a move stop a group for ever](a-learner-with-the-best-log-stops-elections.md) | R6 | hang | fixed |
 | [One remote scan with a limit of NaN stalls the whole connection](a-limit-of-nan-breaks-the-connection.md) | 51 | hang | fixed |
@@ -610,6 +611,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
+| [A busy leader whose disk crawled kept the lead, and half a million calls failed](a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
 | [A client was slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | fixed |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
