@@ -57,6 +57,8 @@ const WAYS: Record<string, (tx: Transaction, notes: Notes, text: string) => unkn
   put: (tx, notes, text) => notes.put(tx, 'a', { text, edits: 0 }),
   set: (tx, notes, text) => notes.update(tx, 'a', { set: { text } }),
   setAndAdd: (tx, notes, text) => notes.update(tx, 'a', { set: { text }, add: { edits: 1 } }),
+  readOtherAndSet: (tx, notes, text) => notes.has(tx, 'editor') || notes.update(tx, 'a', { set: { text } }),
+  guardAndSet: (tx, notes, text) => notes.update(tx, 'a', { set: { text }, onlyIf: { edits: 0 } }),
   readAndPut: (tx, notes, text) => notes.put(tx, 'a', { ...notes.require(tx, 'a'), text }),
 };
 const notesIn = (share: Share): Notes =>
@@ -96,7 +98,7 @@ test.each(Object.keys(WAYS).flatMap((way) => [`${way} open`, `${way} remote`]))(
   },
 );
 
-test.each(['put', 'set', 'setAndAdd'])(
+test.each(['put', 'set', 'setAndAdd', 'readOtherAndSet', 'guardAndSet'])(
   'a burst of writes by %s takes few round trips, and ends as the last',
   async (way) => {
     const page = await cluster.connect();

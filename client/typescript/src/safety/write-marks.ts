@@ -23,6 +23,8 @@ export interface Marks {
   readonly modes: ReadonlyMap<string, Mode>;
   /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
   readonly isBlind: boolean;
+  /** Whether the run has read no object or order that it writes. One that has would only lose behind an earlier write of that. */
+  readonly suitsChain?: boolean | undefined;
   /** The orders of lists, whose fields are elements and anchors. */
   readonly lists?: ReadonlySet<string> | undefined;
 }
@@ -41,18 +43,21 @@ export function entryIn(name: string): string {
   return end < 0 ? name : name.slice(0, end);
 }
 
-/** Takes a run's parts, each with its share's name and what tells whether a key there has been read. */
-export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][]): Marks {
+type KeyTest = (key: Key) => boolean;
+
+/** Takes a run's parts, each with its share's name and what tells whether a key there has been read, and whether it held an object. */
+export function marksOf(parts: readonly [string, Part, KeyTest, KeyTest][]): Marks {
   const modes = new Map<string, Mode>();
   const mark = (name: string, mode: Mode) => modes.set(name, both(modes.get(name) ?? mode, mode));
   let lists: Set<string> | undefined;
-  let isBlind = true;
-  for (const [share, { reads, guards, writes }, hasRead] of parts) {
+  let [isBlind, suitsChain] = [true, true];
+  for (const [share, { reads, guards, writes }, hasRead, hasFound] of parts) {
     const conditioned = new Set(guards.filter(isCondition).map(({ key }) => key));
     isBlind &&= reads.length === 0;
     for (const write of writes) {
       const [entry, hasCondition] = [entryName(share, write.key), conditioned.has(write.key)];
       isBlind &&= !hasCondition;
+      suitsChain &&= isBlind || !('element' in write ? hasRead : hasFound)(write.key);
       // An append gets a key of its own.
       if (write.kind === 'append') continue;
       if ('element' in write) {
@@ -75,7 +80,7 @@ export function marksOf(parts: readonly [string, Part, (key: Key) => boolean][])
       }
     }
   }
-  return { modes, isBlind, lists };
+  return { modes, isBlind, suitsChain, lists };
 }
 
 const updates = (mode: Mode): boolean => mode === 'commutes' || mode === 'checks';
@@ -87,7 +92,7 @@ const both = (one: Mode, other: Mode): Mode =>
  * overwrites unread beside all that its first run wrote. Any other is one that it has picked by what it has read, as a move picks an empty slot.
  * Each element of a list counts as an entry.
  */
-export function marksOfRerun({ modes, isBlind, lists }: Marks, first: Marks, former: Marks): Marks {
+export function marksOfRerun({ modes, isBlind, suitsChain, lists }: Marks, first: Marks, former: Marks): Marks {
   const hasAllOfFirst = [...first.modes.keys()].every((name) => modes.has(entryIn(name)));
   const added = new Set<string>();
   for (const [name, mode] of hasAllOfFirst ? modes : [])
@@ -99,7 +104,7 @@ export function marksOfRerun({ modes, isBlind, lists }: Marks, first: Marks, for
     // An update that reads only when it runs again still writes just its fields.
     kept.set(name, mode === 'checks' && former.modes.get(name) === 'commutes' ? 'commutes' : mode);
   }
-  return { modes: kept, isBlind };
+  return { modes: kept, isBlind, suitsChain };
 }
 
 /** Every update has a guard on the field with no name, which only says that the object is a record. */

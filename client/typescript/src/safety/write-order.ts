@@ -44,7 +44,7 @@ interface Seat {
   readonly place: Place;
   readonly line: Line;
   readonly mode: Mode;
-  readonly isBlindOverwrite: boolean;
+  readonly suitsChain: boolean;
   /** Whatever has passed it since then is behind it in a chain. */
   hasBeenLink: boolean;
 }
@@ -95,7 +95,7 @@ class Line {
  * 1. A call is not sent while an earlier call has a seat that clashes with its own.
  * 2. A call is never sent once a later one that clashes has been. It is *overtaken*, and must be refused. A line remembers what has been
  *    sent for as long as an earlier call may still join it.
- * 3. A blind overwrite need not wait for one that is under way as a link of a *chain*. It becomes the next link: its attempt names that one's,
+ * 3. A call that has read nothing that it writes need not wait for one that is under way as a link of a *chain*. It becomes the next link: its attempt names that one's,
  *    and a leader passes it only if that has committed. A link that is denied may be sent again, since those behind it are denied too.
  *
  * Take two calls that clash and both commit. If the earlier was sent first, it had its seat. So by rule 1 it had committed before the later
@@ -196,7 +196,7 @@ export class WriteOrder {
   linksOf(place: Place): Link[] {
     if (!place.seats.some(mayLead)) return [];
     const links = place.seats
-      .filter((seat) => seat.isBlindOverwrite)
+      .filter((seat) => seat.suitsChain)
       .map(({ line, number }) => ({ share: shareIn(line.name), earlier: line.all.before(number)?.place.asLink }));
     return [...new Map(links.map((link) => [`${link.earlier?.place} ${link.share}`, link])).values()];
   }
@@ -208,7 +208,7 @@ export class WriteOrder {
     place.followed = links.flatMap(({ earlier }) => earlier ?? []);
     for (const seat of place.seats) {
       seat.line.onSent(seat);
-      seat.hasBeenLink ||= links.length > 0 && seat.isBlindOverwrite;
+      seat.hasBeenLink ||= links.length > 0 && seat.suitsChain;
     }
   }
 
@@ -233,7 +233,7 @@ export class WriteOrder {
         place,
         line,
         mode,
-        isBlindOverwrite: marks.isBlind && mode === 'overwrites',
+        suitsChain: marks.suitsChain === true && !commutes(mode),
         // A seat that commutes with nothing can still be passed only by links.
         hasBeenLink: !commutes(mode) && linkedIn?.has(line) === true,
       };
@@ -241,8 +241,8 @@ export class WriteOrder {
       return seat;
     });
     for (const { line } of former) this.#dropIfEmpty(line);
-    for (const { line, isBlindOverwrite } of place.seats)
-      if (isBlindOverwrite) line.all.before(number)?.place.onFollowed();
+    for (const { line, suitsChain } of place.seats)
+      if (suitsChain) line.all.before(number)?.place.onFollowed();
   }
 
   #dropIfEmpty(line: Line): void {
@@ -255,8 +255,8 @@ export class WriteOrder {
 const commutesWith = ({ mode }: Seat, other: Mode | undefined): boolean => mode === other && commutes(mode);
 
 /** Tells whether the next seat could follow this one in a chain. */
-const mayLead = ({ isBlindOverwrite, place, line, number }: Seat): boolean =>
-  isBlindOverwrite && place.mayBeLink && line.all.after(number)?.isBlindOverwrite === true;
+const mayLead = ({ suitsChain, place, line, number }: Seat): boolean =>
+  suitsChain && place.mayBeLink && line.all.after(number)?.suitsChain === true;
 
 const mayFollow = (seat: Seat, { hasBeenLink, place: { asLink } }: Seat): boolean =>
   hasBeenLink && asLink !== undefined && mayLead(seat) && !seat.place.followed.includes(asLink);
@@ -266,5 +266,6 @@ const isPassed = (seat: Seat): boolean =>
 
 const areAlike = (one: Marks, other: Marks): boolean =>
   one.isBlind === other.isBlind &&
+  one.suitsChain === other.suitsChain &&
   one.modes.size === other.modes.size &&
   [...one.modes].every(([name, mode]) => other.modes.get(name) === mode);

@@ -82,11 +82,12 @@ export class OrderWaits {
     this.#order.afterAttempt(place);
   }
 
-  onWholeRun(member: Member, { shareWriters }: Draft, hasChains: boolean): void {
+  /** A link that reads, has conditions or may span groups can be denied again and again with no fault, and so has only its first tries. */
+  onWholeRun(member: Member, { shareWriters }: Draft, hasChains: boolean, isEarlyTry: boolean): void {
     const marks = marksOf(
-      shareWriters.map((writer) => [writer.base.name, writer.toPart(), (key) => writer.hasRead(key)]),
+      shareWriters.map((writer) => [writer.base.name, writer.toPart(), (key) => writer.hasRead(key), (key) => writer.hasFound(key)]),
     );
-    this.#order.onWholeRun(member.place, marks, hasChains);
+    this.#order.onWholeRun(member.place, marks, hasChains && (isEarlyTry || (marks.isBlind && shareWriters.length === 1)));
     this.stopAwaitingRunOf(member);
   }
 
@@ -158,13 +159,13 @@ export class OrderWaits {
 
   /** Returns after how long to try again, if the line in which it waits refuses the call. */
   retryAfterMsIfRefused({ place }: Member, call: Waiting): number | undefined {
-    const blocker = place.marks.isBlind ? undefined : this.#order.blockerOf(place);
+    const blocker = mayGoTogether(place) ? undefined : this.#order.blockerOf(place);
     return blocker && entryOf(this.#forecasts, blocker.name, () => new WaitForecast(1)).retryAfterMsIfRefused(call);
   }
 
   /** Returns the share of that line. */
   awaitedShareOf({ place }: Member): string | undefined {
-    const blocker = place.marks.isBlind ? undefined : this.#order.blockerOf(place);
+    const blocker = mayGoTogether(place) ? undefined : this.#order.blockerOf(place);
     return blocker && shareIn(blocker.name);
   }
 
@@ -174,3 +175,5 @@ export class OrderWaits {
     return blocker && describeKey(keyIn(blocker.name));
   }
 }
+
+const mayGoTogether = ({ marks, mayBeLink }: Place): boolean => marks.isBlind || (mayBeLink && marks.suitsChain === true);

@@ -75,6 +75,9 @@ public final class WriteMarks {
     /** Whether the run has read nothing and has no condition on what it writes, so that no other commit can change its writes. */
     boolean isBlind = true;
 
+    /** Whether the run has read no object or order that it writes. One that has would only lose behind an earlier write of that. */
+    boolean suitsChain = true;
+
     // The modes again, as the loop reads them. A map that another core has made would cost it five waits for memory for
     // each mark.
     private Name[] sealedNames = {};
@@ -117,6 +120,7 @@ public final class WriteMarks {
     boolean isSameAs(WriteMarks other) {
         return count() == other.count()
                 && isBlind == other.isBlind
+                && suitsChain == other.suitsChain
                 && (isEmpty() || (modes.equals(other.modes) && ways.equals(other.ways)));
     }
 
@@ -126,6 +130,10 @@ public final class WriteMarks {
 
     public boolean isBlind() {
         return isBlind;
+    }
+
+    public boolean suitsChain() {
+        return suitsChain;
     }
 
     public Set<Name> names() {
@@ -138,14 +146,15 @@ public final class WriteMarks {
         return mode == Mode.COMMUTES ? ways.getOrDefault(name, Op.PLUS) : null;
     }
 
-    /** Takes a share's part, with what tells the keys that have been read, and the notes that all writers leave alike. */
-    public void add(String share, Part part, Predicate<Key> hasRead, Predicate<Key> isNote) {
+    /** Takes a share's part, with what tells the keys that have been read, those of them that held an object, and the notes that all writers leave alike. */
+    public void add(String share, Part part, Predicate<Key> hasRead, Predicate<Key> hasFound, Predicate<Key> isNote) {
         Set<Key> conditioned = keysWithConditions(part);
         isBlind &= part.reads().isEmpty();
         for (Write write : part.writes()) {
             var entry = new Name(share, write.key());
             boolean hasCondition = conditioned.contains(write.key());
             isBlind &= !hasCondition;
+            suitsChain = suitsChain && (isBlind || !(write.changesAnOrder() ? hasRead : hasFound).test(write.key()));
             if (write instanceof Write.Append || isNote.test(write.key())) {
                 // An append gets a key of its own, and a note is the same in any order.
             } else if (write instanceof Write.Place place) {
@@ -171,6 +180,7 @@ public final class WriteMarks {
         more.modes.putAll(modes);
         more.ways = ways;
         more.isBlind = false;
+        more.suitsChain = false;
         more.mark(entry, Mode.CHECKS);
         return more.sealed();
     }
@@ -180,6 +190,7 @@ public final class WriteMarks {
         rest.modes.putAll(modes);
         rest.ways = ways;
         rest.isBlind = isBlind;
+        rest.suitsChain = suitsChain;
         rest.modes.keySet().removeIf(name -> entries.contains(name.entry()));
         return rest.sealed();
     }
@@ -202,6 +213,7 @@ public final class WriteMarks {
         var kept = new WriteMarks();
         kept.ways = ways;
         kept.isBlind = isBlind;
+        kept.suitsChain = suitsChain;
         modes.forEach((name, mode) -> {
             Name entry = lists.contains(name.entry()) ? name : name.entry();
             if (former.modes.containsKey(entry) || added.contains(entry)) {

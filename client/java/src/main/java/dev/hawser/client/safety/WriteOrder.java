@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>A call is not sent while an earlier call has a seat that clashes with its own.
  *   <li>A call is never sent once a later one that clashes has been. It is <i>overtaken</i>, and must be refused. A line remembers what has
  *       been sent for as long as an earlier call may still join it.
- *   <li>A blind overwrite need not wait for one that is under way as a link of a <i>chain</i>. It becomes the next link: its attempt names that
+ *   <li>A call that has read nothing that it writes need not wait for one that is under way as a link of a <i>chain</i>. It becomes the next link: its attempt names that
  *       one's, and a leader passes it only if that has committed. A link that is denied may be sent again, since those behind it are denied too.
  * </ol>
  *
@@ -242,7 +242,7 @@ public final class WriteOrder<T> {
             asLink = isLink ? new Guard.Follows(id, attempt) : null;
             for (int i = 0; isLink && i < seats.size(); i++) {
                 Seat seat = seats.get(i);
-                if (seat.isBlindOverwrite) {
+                if (seat.suitsChain) {
                     Seat before = seat.before();
                     seat.hasBeenLink = true;
                     links.add(new Link(
@@ -288,7 +288,7 @@ public final class WriteOrder<T> {
         final Line line;
         final @Nullable Object way;
 
-        final boolean isBlindOverwrite;
+        final boolean suitsChain;
 
         /** Whatever has passed it since then is behind it in a chain. */
         boolean hasBeenLink;
@@ -297,7 +297,7 @@ public final class WriteOrder<T> {
             this.place = place;
             this.line = line;
             way = marks.wayAt(line.name, mode);
-            isBlindOverwrite = marks.isBlind && mode == Mode.OVERWRITES;
+            suitsChain = marks.suitsChain && way == null;
         }
 
         boolean commutesWith(@Nullable Object otherWay) {
@@ -331,8 +331,8 @@ public final class WriteOrder<T> {
         /** Tells whether the next seat could follow it in a chain. */
         boolean mayLead() {
             Seat next =
-                    line.crowd == null || !isBlindOverwrite ? null : valueOf(line.crowd.all.higherEntry(place.number));
-            return next != null && next.isBlindOverwrite && place.call != null && mayBeLink.test(place.call);
+                    line.crowd == null || !suitsChain ? null : valueOf(line.crowd.all.higherEntry(place.number));
+            return next != null && next.suitsChain && place.call != null && mayBeLink.test(place.call);
         }
 
         private @Nullable Seat valueOf(Map.@Nullable Entry<Long, Seat> entry) {
@@ -394,7 +394,7 @@ public final class WriteOrder<T> {
             sole = null;
             crowd = all;
             all.add(seat);
-            Map.Entry<Long, Seat> before = seat.isBlindOverwrite ? all.all.lowerEntry(seat.place.number) : null;
+            Map.Entry<Long, Seat> before = seat.suitsChain ? all.all.lowerEntry(seat.place.number) : null;
             if (before != null) {
                 onFollowed.accept(Objects.requireNonNull(before.getValue().place.call));
             }

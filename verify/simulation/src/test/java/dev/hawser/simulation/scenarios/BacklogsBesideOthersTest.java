@@ -6,9 +6,11 @@ import dev.hawser.Outcome;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.world.Weather;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -55,6 +57,31 @@ class BacklogsBesideOthersTest {
         story.passMillis(1_500);
 
         assertThat(calls).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
+    }
+
+    @Test
+    void butItNeverStandsStillAndItsCallsRunOnlyAFewTimes() {
+        for (long seed = 1; seed <= 4; seed++) {
+            var story = new Scenario(Shape.plain(3, 3, 2), seed);
+            SimulatedClient page = story.connect();
+            var others = new Writers(story, 2, story.cluster.gateways());
+            story.cluster.network().setWeather(Weather.calm(2_000));
+            others.repeat("other", (writer, tx) -> story.shares.forEach(share -> writer.rewrite(tx, share, "far")));
+
+            var runs = new AtomicInteger();
+            var calls = IntStream.range(0, 200)
+                    .mapToObj(number -> page.hawser().runAsync(tx -> {
+                        runs.incrementAndGet();
+                        story.shares.forEach(share -> notesOf(page.share(share)).put(tx, "mine", number));
+                    }))
+                    .toList();
+
+            for (var call : calls) {
+                assertThat(story.cluster.await(call, Micros.ofMillis(300), "the next call of the backlog ends"))
+                        .isInstanceOf(Outcome.Committed.class);
+            }
+            assertThat(runs).hasValueLessThanOrEqualTo(4 * calls.size());
+        }
     }
 
     private static SharedMap<String, Integer> notesOf(Share share) {

@@ -115,9 +115,20 @@ class TypedTextTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/a-backlog-of-list-inserts-or-moves-is-refused.md")
     void soDoesOneOfMovesAfterOneAnchor() {
         assertBacklogCommitsSoon("gather");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"prepend", "guard", "bound"})
+    void andOneOfInsertsAtOneAnchorOrOfWritesWithConditions(String kind) {
+        assertBacklogCommitsSoon(kind);
+    }
+
+    @Test
+    @ExpectedToFail("journal/bugs/a-backlog-of-list-inserts-or-moves-is-refused.md")
+    void andOneOfPutsAndUpdatesInTurn() {
+        assertBacklogCommitsSoon("alternate");
     }
 
     private static void assertBacklogCommitsSoon(String kind) {
@@ -137,6 +148,13 @@ class TypedTextTest {
                         case "insert" -> jobs.insertAfter(tx, "" + number, "new" + number, "");
                         case "move" -> jobs.moveBefore(tx, "" + (300 + number), "" + number);
                         case "gather" -> jobs.moveAfter(tx, "" + number, "599");
+                        case "prepend" -> jobs.insertAfter(tx, "599", "new" + number, "");
+                        case "guard" -> notes.update(tx, "a", Update.set("edits", number + 1L).onlyIf("edits", (long) number));
+                        case "bound" -> {
+                            Way.PUT.write(tx, notes, "" + number);
+                            page.share("share0").counter("open").bounded(0, 1).add(tx, number % 2 == 0 ? 1 : -1);
+                        }
+                        case "alternate" -> (number % 2 == 0 ? Way.PUT : Way.SET).write(tx, notes, "" + number);
                         case "raise" -> notes.update(tx, "a", Update.set("edits", edits.max(number)));
                         default ->
                             notes.update(
@@ -150,7 +168,6 @@ class TypedTextTest {
     }
 
     @Test
-    @ExpectedToFail("journal/bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md")
     void keystrokesThatReadAnEntryWhichNobodyWritesKeepUpWithATypist() {
         var story = new Scenario(3, 3, 1);
         SimulatedClient page = withNote(story);
