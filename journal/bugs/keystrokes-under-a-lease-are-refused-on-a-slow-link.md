@@ -1,15 +1,15 @@
-# Keystrokes that require a lease are refused on a slow link
+# Keystrokes that required a lease or had a guard were refused on a slow link
 
-Reports: a tester. Harm: broken promise. State: open.
+Reports: two testers. Harm: broken promise. State: fixed.
 
-**Found by** the tester of the new order of writes.
+**Found by** the tester of the new order of writes, and again by a tester of unions.
 
-**For users.** Overlapping writes of one entry take a round trip each if their calls read anything, even a lease, so a page that starts them faster has some refused as overloaded and should save the latest text once the last save has ended.
+**How it showed.** Eight keystrokes a second each required a lease and set a field, at a round trip of 300 ms. Of 120 calls, 49 were refused. With a guard or a bounded add in place of the lease, 95 of 250 were. Release 0.6.0 committed all.
 
-**How it showed.** Eight keystrokes a second each required a lease and set a field, at a round trip of 300 ms. Of 120 calls, 49 were refused. Release 0.6.0 committed all.
+**Cause.** Only calls that read nothing and had no condition could form a [chain](../decisions/client/order-of-writes.md#chains), so these took a round trip each.
 
-**Cause.** Only calls that read nothing go together.
+**Fix.** The argument for chains never rested on that. Any call may now be a link, unless it has read an object that it writes. A leader answers a failed guard as abandoned if the link before has not committed, since the guard may hold after it. A call that reads or has conditions is a link only in its first three attempts, so a backlog whose calls keep losing goes one at a time.
 
-**What a fix takes.** Letting these go together is one line, and was not done. They can lose and run again with no fault, and the last fails whenever the lease is lost, so [a backlog whose last call fails](a-backlog-whose-last-call-fails-ends-out-of-order.md) would lose writes far more often. Both need a leader that judges the order.
+**Cost.** Such a call can be sent up to three times in vain.
 
-**Test.** `TypedTextTest.keystrokesThatReadAnEntryWhichNobodyWritesKeepUpWithATypist` is expected to fail.
+**Test.** `TypedTextTest.keystrokesThatReadAnEntryWhichNobodyWritesKeepUpWithATypist` and `andOneOfInsertsAtOneAnchorOrOfWritesWithConditions` failed without the fix, as did two more kinds of burst in `write-order.test.ts`. `OverlappingWritesTest.aBacklogWithConditionsCommitsWhollyThoughItsChainBreaks` fails without the leader's part.

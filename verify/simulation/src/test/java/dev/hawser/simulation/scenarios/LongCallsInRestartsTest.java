@@ -1,48 +1,47 @@
 package dev.hawser.simulation.scenarios;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.hawser.Outcome;
 import dev.hawser.Transaction;
 import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedServer;
-import dev.hawser.simulation.world.Dice;
 import dev.hawser.simulation.world.Weather;
 import java.time.Duration;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** A long call beside quick writers commits, though a server stops during its turn. */
 class LongCallsInRestartsTest {
-    @Test
-    void commits() {
-        for (long seed = 1; seed <= 24; seed++) {
-            var dice = new Dice(seed);
-            var story = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores(), seed);
-            var planner = new Writer(story, story.shares);
-            var others = new Writers(story, 2, story.cluster.gateways());
-            story.cluster.network().setWeather(Weather.calm(8_000));
-            others.repeat("quick", (writer, tx) -> writer.rewrite(tx, "share0", "plan"));
-            Consumer<Transaction> rewrite = tx -> planner.rewrite(tx, "share0", "plan");
-            var options = TransactionOptions.labelled("long").longRunning(Duration.ofSeconds(3), rewrite);
-            SimulatedServer victim = dice.pick(story.cluster.gateways());
-            boolean leads = victim == story.leaderOf("share0");
-            long at = dice.between(5_000, 9_000);
-            story.cluster.timeline().after(Micros.ofMillis(at), victim::stop);
-            story.cluster.timeline().after(Micros.ofMillis(at + 4_000), () -> { if (!victim.isUp()) victim.start(); });
-            StringBuilder o = new StringBuilder("seed " + seed + " leads " + leads + " at " + at);
-            long zero = story.cluster.timeline().nowMicros();
-            for (int i = 0; i < 4; i++) {
-                o.append(" | " + (story.cluster.timeline().nowMicros() - zero) / 1000 + ":");
-                var call = planner.client.hawser().runAsync(options, tx -> {
-                    o.append(" run@" + (story.cluster.timeline().nowMicros() - zero) / 1000);
-                    rewrite.accept(tx);
-                    planner.thinkMillis(2_000);
-                });
-                Outcome<?> end = story.cluster.await(call, Micros.ofSeconds(20), "x");
-                o.append(end instanceof Outcome.Committed ? "" : " FAILED@" + (story.cluster.timeline().nowMicros() - zero) / 1000 + end.getClass().getSimpleName());
-                story.passMillis(1_000);
-            }
-            System.out.println(o);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void itNeedNotSitOutTheRestForATurnThatItWasRobbedOf(int server) {
+        var story = new Scenario(Shape.plain(3, 3, 3).withGatewaysOnStores());
+        SimulatedServer victim = story.cluster.gateways().get(server);
+        var planner = new Writer(story, story.shares);
+        var others = new Writers(story, 2, story.cluster.gateways());
+        story.cluster.network().setWeather(Weather.calm(8_000));
+        others.repeat("quick", (writer, tx) -> writer.rewrite(tx, "share0", "plan"));
+        Consumer<Transaction> rewrite = tx -> planner.rewrite(tx, "share0", "plan");
+        var options = TransactionOptions.labelled("long").longRunning(Duration.ofSeconds(3), rewrite);
+
+        for (int round = 0; round < 2; round++) {
+            // The second call has already waited for the rest that the first has caused.
+            boolean isStruck = round == 1;
+            var call = planner.client.hawser().runAsync(options, tx -> {
+                rewrite.accept(tx);
+                if (isStruck && tx.attempt() == 1) {
+                    story.cluster.timeline().after(Micros.ofMillis(1_700), victim::stop);
+                }
+                planner.thinkMillis(2_800);
+            });
+
+            assertThat(story.cluster.await(call, Micros.ofSeconds(15), "the long call ends"))
+                    .isInstanceOf(Outcome.Committed.class);
+            story.passMillis(1_000);
         }
     }
 }

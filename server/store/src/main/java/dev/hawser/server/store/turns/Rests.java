@@ -1,6 +1,7 @@
 package dev.hawser.server.store.turns;
 
 import dev.hawser.kernel.commit.Claim;
+import dev.hawser.kernel.objects.TxId;
 import dev.hawser.kernel.wire.ToGateway.AskTurn;
 import dev.hawser.server.store.GroupReport.SlowHolder;
 import dev.hawser.server.store.StoreSettings;
@@ -57,12 +58,22 @@ final class Rests {
         if (holder.isInOneGroup() && !isSlow(holder, AskTurn.SPARE_LEASE_MICROS)) {
             quickTurnMicros += SMOOTHING * (nowMicros - holder.grantedAtMicros - quickTurnMicros);
         }
+        boolean wasSpared = holder.request.isLong() && endSparingOf(holder.request.id());
         if (rest != null) {
+            boolean mayBeRobbed = holder.request.isLong() && rest.cause.heldMicros() < leaseOf(holder);
+            rest.spared = mayBeRobbed && !wasSpared ? holder.request.id() : null;
             restsBegun++;
             rest.seenWrite = latestWrite.applyAsLong(rest.claims);
             running.add(rest);
             restingKeys.add(rest.claims, rest);
         }
+    }
+
+    /** Tells whether some rest has spared the transaction. */
+    private boolean endSparingOf(TxId id) {
+        List<Rest> sparing = running.stream().filter(rest -> id.equals(rest.spared)).toList();
+        sparing.forEach(rest -> rest.spared = null);
+        return !sparing.isEmpty();
     }
 
     /** Takes a ticket at the front until a rest is over, and tells whether it had to. */
@@ -168,6 +179,7 @@ final class Rests {
     /** A rest makes up for a slow turn, so it does not stop those who are quick beside that turn, even if others are quicker still. */
     private boolean isMeantFor(Rest rest, Ticket ticket) {
         return isSlow(ticket, rest.quickLeaseMicros)
+                && !ticket.request.id().equals(rest.spared)
                 && settings.slowTurnFactor() * leaseOf(ticket) >= rest.cause.heldMicros();
     }
 
@@ -188,6 +200,10 @@ final class Rests {
         private final List<Claim> claims;
         private final long quickLeaseMicros;
         private final long endsAtMicros;
+
+        /** The long transaction that has caused it. If a fault has ended its turn, it has no time to sit the rest out, and gets one more. */
+        private @Nullable TxId spared;
+
         private long seenWrite;
         private long seenAtMicros;
 
