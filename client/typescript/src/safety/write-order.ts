@@ -241,8 +241,7 @@ export class WriteOrder {
       return seat;
     });
     for (const { line } of former) this.#dropIfEmpty(line);
-    for (const { line, suitsChain } of place.seats)
-      if (suitsChain) line.all.before(number)?.place.onFollowed();
+    for (const { line, suitsChain } of place.seats) if (suitsChain) line.all.before(number)?.place.onFollowed();
   }
 
   #dropIfEmpty(line: Line): void {

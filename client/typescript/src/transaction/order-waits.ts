@@ -85,9 +85,18 @@ export class OrderWaits {
   /** A link that reads, has conditions or may span groups can be denied again and again with no fault, and so has only its first tries. */
   onWholeRun(member: Member, { shareWriters }: Draft, hasChains: boolean, isEarlyTry: boolean): void {
     const marks = marksOf(
-      shareWriters.map((writer) => [writer.base.name, writer.toPart(), (key) => writer.hasRead(key), (key) => writer.hasFound(key)]),
+      shareWriters.map((writer) => [
+        writer.base.name,
+        writer.toPart(),
+        (key) => writer.hasRead(key),
+        (key) => writer.hasFound(key),
+      ]),
     );
-    this.#order.onWholeRun(member.place, marks, hasChains && (isEarlyTry || (marks.isBlind && shareWriters.length === 1)));
+    this.#order.onWholeRun(
+      member.place,
+      marks,
+      hasChains && (isEarlyTry || (marks.isBlind && shareWriters.length === 1)),
+    );
     this.stopAwaitingRunOf(member);
   }
 
@@ -176,4 +185,5 @@ export class OrderWaits {
   }
 }
 
-const mayGoTogether = ({ marks, mayBeLink }: Place): boolean => marks.isBlind || (mayBeLink && marks.suitsChain === true);
+const mayGoTogether = ({ marks, mayBeLink }: Place): boolean =>
+  marks.isBlind || (mayBeLink && marks.suitsChain === true);

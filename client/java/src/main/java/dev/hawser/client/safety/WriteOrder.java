@@ -330,8 +330,7 @@ public final class WriteOrder<T> {
 
         /** Tells whether the next seat could follow it in a chain. */
         boolean mayLead() {
-            Seat next =
-                    line.crowd == null || !suitsChain ? null : valueOf(line.crowd.all.higherEntry(place.number));
+            Seat next = line.crowd == null || !suitsChain ? null : valueOf(line.crowd.all.higherEntry(place.number));
             return next != null && next.suitsChain && place.call != null && mayBeLink.test(place.call);
         }
 

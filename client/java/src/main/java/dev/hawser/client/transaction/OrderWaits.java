@@ -277,7 +277,8 @@ final class OrderWaits {
         /** Returns after how long to try again, if the line in which it waits refuses the call, or else 0. */
         long retryAfterMicrosIfRefused(Pass pass, long nowMicros) {
             WriteMarks marks = place.marks();
-            boolean mayGoTogether = marks.isBlind() || (marks.suitsChain() && Objects.requireNonNull(call).mayBeLink());
+            boolean mayGoTogether = marks.isBlind()
+                    || (marks.suitsChain() && Objects.requireNonNull(call).mayBeLink());
             Name name = mayGoTogether ? null : place.blockedAt();
             if (name == null) {
                 return 0;

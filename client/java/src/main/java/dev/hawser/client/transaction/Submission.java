@@ -127,7 +127,12 @@ final class Submission {
                 shares.add(touch.share);
                 noteKeys(touch, part);
                 if (isOrdered) {
-                    marks.add(touch.share.name(), part, touch.writer::hasRead, touch.writer::hasFound, KeyNames.KEYS::contains);
+                    marks.add(
+                            touch.share.name(),
+                            part,
+                            touch.writer::hasRead,
+                            touch.writer::hasFound,
+                            KeyNames.KEYS::contains);
                 }
             }
         }

@@ -149,7 +149,9 @@ class TypedTextTest {
                         case "move" -> jobs.moveBefore(tx, "" + (300 + number), "" + number);
                         case "gather" -> jobs.moveAfter(tx, "" + number, "599");
                         case "prepend" -> jobs.insertAfter(tx, "599", "new" + number, "");
-                        case "guard" -> notes.update(tx, "a", Update.set("edits", number + 1L).onlyIf("edits", (long) number));
+                        case "guard" ->
+                            notes.update(
+                                    tx, "a", Update.set("edits", number + 1L).onlyIf("edits", (long) number));
                         case "bound" -> {
                             Way.PUT.write(tx, notes, "" + number);
                             page.share("share0").counter("open").bounded(0, 1).add(tx, number % 2 == 0 ? 1 : -1);

@@ -71,7 +71,8 @@ final class Rests {
 
     /** Tells whether some rest has spared the transaction. */
     private boolean endSparingOf(TxId id) {
-        List<Rest> sparing = running.stream().filter(rest -> id.equals(rest.spared)).toList();
+        List<Rest> sparing =
+                running.stream().filter(rest -> id.equals(rest.spared)).toList();
         sparing.forEach(rest -> rest.spared = null);
         return !sparing.isEmpty();
     }
