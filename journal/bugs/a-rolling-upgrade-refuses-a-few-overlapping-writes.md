@@ -16,4 +16,4 @@ Reports: three testers. Harm: broken promise. State: fixed.
 
 **Cost.** In the first seconds of an outage, and behind a call that queues for a hot key in a share that is not open, other writes can wait 5 s, where they waited 0.25 to 3 s. Behind an old doubt they no longer wait. A call with a short deadline no longer spends all of it on that wait. A thread that gets no processor for 250 ms, while the connection's own does, cannot be told from a slow body.
 
-**Test.** `QuickCallsTest`, three new tests in `WriteOrderTest`, "nor in a slow failover" in `lost-group.test.ts`, and the last of `write-order.test.ts`. All failed without the fix.
+**Test.** `QuickCallsTest`, three new tests in `WriteOrderTest`, "nor in a slow failover" in `lost-group.test.ts`, and "a rerun that picks another element" in `write-order.test.ts`. All failed without the fix.

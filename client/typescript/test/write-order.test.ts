@@ -1,7 +1,8 @@
 import { setTimeout as sleep } from 'node:timers/promises';
-import { expect, test } from 'vitest';
+import { expect, onTestFinished, test, vi } from 'vitest';
 import { WebSocket } from 'ws';
 import type { Share, SharedMap, Transaction } from '../src/index.js';
+import { Draft } from '../src/transaction/draft.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -198,4 +199,17 @@ test('a rerun that picks another element of a list may follow a later call that 
   proxy.heal();
 
   expect([(await picker).status, (await later).status]).toEqual(['committed', 'committed']);
+});
+
+// journal/bugs/a-chain-over-many-shares-freezes-typescript.md
+test('a link over many shares looks each of them up only a few times', async () => {
+  const page = await cluster.connect();
+  const shares = await page.create(Array.from({ length: 100 }, (_, index) => `order/wide/${index}`));
+  const nameOf = vi.spyOn(Draft.prototype, 'nameOf');
+  onTestFinished(() => nameOf.mockRestore());
+
+  const put = (text: string) => page.transact((tx) => shares.forEach((share) => share.map('notes').put(tx, 'a', text)));
+  await Promise.all(['a', 'b', 'c', 'd'].map(put));
+
+  expect(nameOf.mock.calls.length).toBeLessThan(2 * shares.length ** 2);
 });
