@@ -518,6 +518,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Reading records with unknown fields fills the client's heap](unknown-fields-fill-the-heap.md) | C7 L3 | crash | fixed |
 | [Replies that are never read end a server](unread-replies-fill-the-heap.md) | X10 | crash | fixed |
 | [A dead holder's lease does not end while busy transactions read its entry](a-busy-schedule-keeps-a-dead-holders-lease.md) | none | hang | fixed |
+| [A chain over many shares froze a TypeScript process](a-chain-over-many-shares-freezes-typescript.md) | a tester | hang | fixed |
 | [A checked exception in `fetchAsync` closed the connection](a-checked-exception-in-a-fetch-closes-the-connection.md) | a tester | hang | fixed |
 | [A chunk of a copy counts as arrived before it has left, and commits stop on a narrow link](a-chunk-counts-as-arrived-before-it-leaves.md) | none | hang | fixed |
 | [`status` never says that the cluster has settled while a stalling store rests](a-cluster-never-settles-while-a-store-rests.md) | none | hang | fixed |
@@ -605,7 +606,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [After a force, the directory's floor stays too high](the-floor-stays-too-high-after-a-force.md) | K46 | hang | fixed |
 | [Opening shares with one call each costs the square of their number in TypeScript](typescript-opens-cost-their-square.md) | a tester | hang | fixed |
 | [A backlog of inserts or moves in a list was refused](a-backlog-of-list-inserts-or-moves-is-refused.md) | a tester | broken promise | partly fixed |
-| [A backlog of puts across groups takes a round trip each](a-backlog-of-puts-across-groups-takes-a-round-trip-each.md) | two testers | broken promise | open |
+| [A backlog of puts across groups takes a round trip each](a-backlog-of-puts-across-groups-takes-a-round-trip-each.md) | two testers | broken promise | partly fixed |
 | [A backup makes the cluster refuse commits](a-backup-fills-the-cluster.md) | S6 | broken promise | fixed |
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
@@ -716,6 +717,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A read of an unopened share gave up at the connection's deadline](a-remote-read-ignores-a-longer-deadline.md) | a tester | broken promise | fixed |
 | [The renewal of a token waits behind a large upload](a-renewal-waits-behind-an-upload.md) | a tester | broken promise | open |
 | [An abort named no share and no key if its first answer was lost](a-repeated-no-names-no-key.md) | a tester | broken promise | partly fixed |
+| [A planned restart aborted a long call](a-restart-aborts-a-long-call.md) | a tester | broken promise | fixed |
 | [A group of three stops if one server is down and a second restarts](a-restart-beside-a-lost-server.md) | none | broken promise | fixed |
 | [A restart made a share count a fifth more](a-restart-makes-a-share-larger.md) | none | broken promise | fixed |
 | [Behind a load balancer, a restarted gateway got no sessions back](a-restarted-gateway-stays-empty-behind-a-balancer.md) | none | broken promise | fixed |
@@ -802,6 +804,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An outage of the gateways ends a live holder's lease](an-outage-ends-a-live-holders-lease.md) | none | broken promise | partly fixed |
 | [An overload costs more than in 0.5.0](an-overload-costs-more-than-before.md) | K25 | broken promise | open, without a test |
 | [Calls that ran out of time on an overloaded entry were aborted as conflicts](an-overloaded-entry-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
+| [An unchecked read does not wait for a doubt](an-unchecked-read-does-not-wait-for-a-doubt.md) | none | broken promise | open |
 | [An undeployed web application stayed in memory](an-undeployed-application-stays-in-memory.md) | a rerun of earlier cases | broken promise | fixed |
 | [An unknown call blocks its entry while another group is lost](an-unknown-call-blocks-its-entry-while-another-group-is-lost.md) | a tester | broken promise | open |
 | [A presence that ran out before its page had seen it never returned](an-unseen-presence-never-returns.md) | two testers | broken promise | fixed |
@@ -839,7 +842,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Consumers that only wait shut out large commits and `status`](idle-consumers-shut-out-commits-and-status.md) | none | broken promise | fixed |
 | [Imports side by side fail, as their one commit stops fitting](imports-side-by-side-fail-as-their-one-commit-stops-fitting.md) | none | broken promise | fixed |
 | [Each gateway fetches the key set every second, even when told to wait](key-polling-ignores-a-rate-limit.md) | issue 61 | broken promise | fixed |
-| [Keystrokes that require a lease are refused on a slow link](keystrokes-under-a-lease-are-refused-on-a-slow-link.md) | a tester | broken promise | open |
+| [Keystrokes that required a lease or had a guard were refused on a slow link](keystrokes-under-a-lease-are-refused-on-a-slow-link.md) | two testers | broken promise | fixed |
 | [Large blind commits over HTTP conflicted with each other](large-blind-http-commits-conflict.md) | none | broken promise | fixed |
 | [A large commit is sent again while it is still going up](large-commit-is-sent-again.md) | K18 | broken promise | fixed |
 | [On starved cores, like writers of a hot object are served unevenly](like-writers-count-as-slow.md) | none | broken promise | fixed |
