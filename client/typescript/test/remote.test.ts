@@ -1,6 +1,7 @@
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { follow, MappingError, NoSuchShareError, Ref, ShareDeletedError } from '../src/index.js';
 import { Fetcher } from '../src/remote/extracts.js';
+import { Shortcuts } from '../src/shortcut/shortcuts.js';
 import { useCluster } from './support/cluster.js';
 
 const cluster = useCluster('plain');
@@ -265,6 +266,42 @@ test('a run that follows a loss fetches the keys of the last one together', asyn
 
   expect(await readAll(60_000)).toMatchObject({ status: 'committed', value: [0, 0, 0, 0, 0, 0, 0, 1] });
   expect(most).toBe(8);
+});
+
+// journal/bugs/a-transaction-loses-once-for-each-unopened-key.md
+test('a run that is still finding its keys gives its turn back while it fetches new ones', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/finding');
+  const keys = [...'abcdefghijklmnop'];
+  await owner.transact((tx) => keys.forEach((key) => share.map('slots').put(tx, key, 0)));
+  await stranger.transact((tx) => remote.counter('visits').add(tx, 1));
+  const [asked, sent] = [vi.spyOn(Shortcuts.prototype, 'ask'), vi.spyOn(Shortcuts.prototype, 'send')];
+  const fetch = Fetcher.prototype.fetch;
+  const unseen = new Set(keys);
+  let hasGivenBack = false;
+  const spy = vi.spyOn(Fetcher.prototype, 'fetch').mockImplementation(async function (this: Fetcher, need, ...rest) {
+    const key = need.selection.from.slice(-1);
+    if (!unseen.delete(key)) return fetch.call(this, need, ...rest);
+    if (key < 'o') await owner.transact((tx) => share.map('slots').put(tx, key, 1));
+    else {
+      const endsTurn = () =>
+        sent.mock.calls.some(
+          ([, message], i) =>
+            'kind' in message &&
+            message.kind === 'endTurn' &&
+            sent.mock.invocationCallOrder[i]! > asked.mock.invocationCallOrder.at(-1)!,
+        );
+      hasGivenBack = await vi.waitUntil(endsTurn, 20_000).catch(() => false);
+    }
+    return fetch.call(this, need, ...rest);
+  });
+  onTestFinished(() => [asked, sent, spy].forEach((mock) => mock.mockRestore()));
+
+  const outcome = await stranger.tryTransact((tx) => keys.map((key) => remote.map('slots').get(tx, key)), {
+    deadlineMs: 60_000,
+  });
+
+  expect(outcome.status).toBe('committed');
+  expect(hasGivenBack).toBe(true);
 });
 
 // journal/bugs/a-dead-group-is-reported-as-a-conflict.md

@@ -50,6 +50,11 @@ export class Turn {
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
   #hasTriedWithout = false;
+  /**
+   * Whether the last run had a turn, and ended at a stale fetch of a key that this did not claim. The next will probably end so too, and needs
+   * its turn only while it fetches the known keys. A longer one would hold their writers off in vain.
+   */
+  #isFindingKeys = false;
   #ticksWaited = 0;
   #askedAtMs = 0;
   #waitedMs = 0;
@@ -72,6 +77,7 @@ export class Turn {
 
   /** Takes the attempt that has lost, its size, and the key that it has lost on. */
   ask(lost: Attempt, bytes: number, { share, key }: ShareKey, runMs: number): void {
+    this.#isFindingKeys = this.state === 'held' && this.longMs === 0 && claimsOn(this.#claims, share, key).length === 0;
     const used = this.#turnsUsed === 0 ? firstClaimsOf(lost) : claimsOf(lost);
     const onKey = claimsOn(used, share, key);
     // A turn holds off those who write what it reads. Without that, blind writes could keep the key marked for ever.
@@ -120,6 +126,9 @@ export class Turn {
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
+    // The lease alone would not end it, as the leader adds what turns have lately taken.
+    if (this.#isFindingKeys)
+      setTimeout(() => this.state === 'held' && turn === this.#number && this.#sendEnd(), this.#askedLeaseMs);
     this.hurryViewIfHeldBack();
   }
 
@@ -185,10 +194,13 @@ export class Turn {
   }
 
   #withdraw(): void {
-    const { id, calls } = this;
-    if (this.state === 'asked' || this.state === 'held') calls.shortcuts.send(id, { kind: 'endTurn', id });
-    calls.shortcuts.stopCarrying(id);
+    if (this.state === 'asked' || this.state === 'held') this.#sendEnd();
+    this.calls.shortcuts.stopCarrying(this.id);
     this.state = 'none';
+  }
+
+  #sendEnd(): void {
+    this.calls.shortcuts.send(this.id, { kind: 'endTurn', id: this.id });
   }
 
   /** Goes on under another id, at the same rank. */

@@ -515,6 +515,53 @@ class OverloadTest extends ClientStory {
                 .allMatch(Outcome.Committed.class::isInstance);
     }
 
+    enum Beside {
+        CALLS_THAT_AWAIT_A_CHANGE,
+        AN_OVERLOADED_KEY_IN_ANOTHER_SHARE
+    }
+
+    /** Each batch takes under two seconds. */
+    @ParameterizedTest
+    @EnumSource
+    void batchesOnOneKeyAreRefusedNothingWhileOtherCallsGrowInNumber(Beside beside) {
+        gateway.keepsViewFresh = true;
+        distanceMillis = 100;
+        var patient = TransactionOptions.DEFAULT.withDeadline(Duration.ofMinutes(2));
+        List<CompletableFuture<Outcome<Integer>>> batches = new ArrayList<>();
+        run(25, () -> {
+            if (batches.stream().allMatch(CompletableFuture::isDone)) {
+                IntStream.range(0, 15).forEach(call -> batches.add(rewriteTheHotSlot()));
+            }
+            var unused = beside == Beside.CALLS_THAT_AWAIT_A_CHANGE
+                    ? client.runAsync(patient, tx -> {
+                        read(tx, "berth", "gate");
+                        tx.awaitChange();
+                    })
+                    : client.runAsync(tx -> write(tx, "berth", "gate", read(tx, "berth", "gate") + "x"));
+        });
+        run(2, () -> {});
+
+        assertThat(batches).hasSizeGreaterThan(150).allMatch(call -> call.getNow(null) instanceof Outcome.Committed);
+    }
+
+    @Test
+    void norAreAThousandCallersInTheQueueBesideCallsThatAwaitAChange() {
+        gateway.keepsViewFresh = true;
+        var patient = TransactionOptions.DEFAULT.withDeadline(Duration.ofMinutes(2));
+        run(3, () -> start(1_000 - inProgress()));
+        run(12, () -> {
+            start(1_000 - inProgress());
+            for (int call = 0; call < 10; call++) {
+                var unused = client.runAsync(patient, tx -> {
+                    read(tx, "yard", "slot");
+                    tx.awaitChange();
+                });
+            }
+        });
+
+        assertThat(failed).isEmpty();
+    }
+
     @Test
     void callsThatAwaitTurnsHoldBackNewWorkButNeverAllOfIt() {
         run(2, () -> start(5));

@@ -8,9 +8,12 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides in which sweeps an overload's queues are cut short. It watches the {@link Growth} of all the process's calls, which cuts every
- * queue, and that of the calls which have had to wait for each share's keys, which cuts that share's lines. One line has too few calls to tell
- * an overload from chance. It belongs to the loop.
+ * Decides in which sweeps an overload's queues are cut short. It watches the {@link Growth} of all the process's work, which cuts every
+ * queue if the process's own is among them, and that of the calls which have had to wait for each share's keys, which cuts that share's lines.
+ * One line has too few calls to tell an overload from chance.
+ *
+ * <p>Only calls that are being served, or wait to be, are work. Those that await a change, a slow body or a lost group may grow in number for
+ * ever, and hold up nobody. It belongs to the loop.
  */
 final class Cuts {
     /** An overload is judged by the default deadline, so that hasty calls get no patient ones cut. */
@@ -49,8 +52,19 @@ final class Cuts {
         all = new Crowd();
     }
 
-    void review(long nowMicros, int calls) {
-        all.growth.advance(nowMicros, calls);
+    void review(long nowMicros) {
+        all.growth.advance(nowMicros, all.calls);
+    }
+
+    /** Hears whether the call is work from now on. */
+    void count(Pass pass, boolean isWork) {
+        if (isWork != pass.isCounted) {
+            pass.isCounted = isWork;
+            all.calls += isWork ? 1 : -1;
+            if (pass.crowd != null) {
+                pass.crowd.calls += isWork ? 1 : -1;
+            }
+        }
     }
 
     /** Tells whether the process starts far more calls than it has lately got through. */
@@ -58,8 +72,11 @@ final class Cuts {
         return all.growth.isOverloaded(nowMicros) || all.growth.outruns(ofProcess);
     }
 
-    void beginSweep(long nowMicros, boolean isSurge) {
-        all.beginSweep(nowMicros, isSurge);
+    void beginSweep(long nowMicros, boolean isSurge, boolean hasQueue) {
+        // Without a queue the growth is that of some share's lines, which must not cost another share's calls anything.
+        if (hasQueue) {
+            all.beginSweep(nowMicros, isSurge);
+        }
         if (byShare.isEmpty()) {
             return;
         }
@@ -86,7 +103,7 @@ final class Cuts {
     void onWaitIn(String share, Pass pass, long nowMicros) {
         if (pass.crowd == null) {
             pass.crowd = byShare.computeIfAbsent(share, unused -> new Crowd());
-            pass.crowd.calls++;
+            pass.crowd.calls += pass.isCounted ? 1 : 0;
             pass.crowd.usedAtMicros = nowMicros;
         }
     }
@@ -94,7 +111,6 @@ final class Cuts {
     void onEnded(Pass pass, boolean isRefused) {
         note(all, isRefused);
         if (pass.crowd != null) {
-            pass.crowd.calls--;
             note(pass.crowd, isRefused);
         }
     }

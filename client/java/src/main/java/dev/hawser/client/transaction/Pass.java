@@ -17,6 +17,12 @@ final class Pass {
     boolean wasLetIn;
     boolean hasQueued;
 
+    /** Whether it waits behind other calls of its process, in the queue or in a line. */
+    boolean isBehindOthers;
+
+    /** Whether the {@link Cuts} count it as work. */
+    boolean isCounted;
+
     /** Whether it keeps a run in memory while it queues. */
     boolean holdsRun;
 

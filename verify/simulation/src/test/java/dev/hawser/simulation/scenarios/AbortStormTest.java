@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.SharedMap;
 import dev.hawser.Transaction;
+import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.replication.ReplicationSettings;
 import dev.hawser.server.peers.ToGroup;
 import dev.hawser.server.store.StoreSettings;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -64,6 +67,25 @@ class AbortStormTest {
     @Test
     void andOneWhoseLeaderHasStillLess() {
         assertCalmAfterASlowSpell(new Work(60_000, 850), 3, 4, 8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aFrozenLeaderFailsNoCallThoughItsSuccessorIsSoManyTimesAsSlowForSixSeconds(int timesAsSlow) {
+        var work = new Work(60_000, 850);
+        Writers crowd = begin(work);
+        List<Call> calls = offer(crowd, 3);
+
+        story.leaderOf("share0").process().pause(Micros.ofSeconds(60));
+        story.cluster.stores().forEach(store -> store.process().setWork(work.times(timesAsSlow)));
+        calls.addAll(offer(crowd, 6));
+        story.cluster.stores().forEach(store -> store.process().setWork(work));
+        calls.addAll(offer(crowd, 6));
+        List<Call> later = offer(crowd, 1);
+        story.passMillis(1_000);
+
+        assertThat(millisAt(calls, 100)).isLessThan(10_000);
+        assertThat(millisAt(later, 99)).isLessThan(100);
     }
 
     /** Each handoff waits in the leader's inbox, which the entries keep full. */

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Outcome;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.replication.ReplicationSettings;
+import dev.hawser.server.store.StoreSettings;
 import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.world.Dice;
+import dev.hawser.simulation.world.Weather;
+import dev.hawser.simulation.world.Work;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,6 +53,31 @@ class BusyStoresTest {
         assertThat(outcomes.size() - before).as("the backlog is gone").isBetween(750, 850);
     }
 
+    /** It serves about two thirds of the load, and the backlog is then two processes' own. */
+    @Test
+    void norIfItsSuccessorStaysUnderTheOfferedRateForTwelveSeconds() {
+        story = new Scenario(Shapes.of(Shape.plain(3, 3, 1), 1, 500, StoreSettings.DEFAULT)
+                .with(ReplicationSettings.defaults())
+                .withGatewaysOnStores());
+        SimulatedServer gateway = story.cluster.addServer(false, true);
+        gateway.start();
+        story.cluster.awaitReady();
+        crowd = new Writers(story, 2, List.of(gateway));
+        story.cluster.network().setWeather(Weather.calm(1_500));
+        offerEvery(4);
+        story.passMillis(3_000);
+
+        story.leaderOf("share0").process().pause(Micros.ofSeconds(60));
+        story.cluster.stores().forEach(store -> store.process().setWork(new Work(900_000, 9_000)));
+        story.passMillis(12_000);
+        int doneByThen = outcomes.size();
+        story.cluster.stores().forEach(store -> store.process().setWork(Work.FREE));
+        story.passMillis(3_000);
+
+        assertThat(outcomes).hasSizeGreaterThan(8_900).allMatch(Outcome.Committed.class::isInstance);
+        assertThat(doneByThen).as("there was a backlog").isLessThan(6_500);
+    }
+
     @Test
     void anOverloadEndsInRefusalsAndLeavesNoOutcomeUnknown() {
         offerWithLag(25_000);
@@ -76,7 +106,11 @@ class BusyStoresTest {
         if (lagMicros > 0) {
             story.cluster.stores().forEach(store -> store.process().starve(lagMicros));
         }
-        crowd.all.forEach(writer -> writer.client.loop().every(Micros.ofMillis(25), () -> {
+        offerEvery(25);
+    }
+
+    private void offerEvery(int millis) {
+        crowd.all.forEach(writer -> writer.client.loop().every(Micros.ofMillis(millis), () -> {
             String key = "key" + dice.between(1, 5_000);
             var unused = writer.client
                     .hawser()

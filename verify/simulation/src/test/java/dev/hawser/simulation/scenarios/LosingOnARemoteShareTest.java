@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction on a share that is not open loses to that share's writers. */
@@ -23,6 +25,7 @@ class LosingOnARemoteShareTest {
     private final SimulatedClient stranger = story.connect("share0");
     private final SharedMap<Integer, Integer> slots =
             story.await(stranger.findRemote("share1")).map("slots", Integer.class, Integer.class);
+    private long longestWriteMicros;
 
     @Test
     void itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond() {
@@ -30,11 +33,28 @@ class LosingOnARemoteShareTest {
     }
 
     @Test
+    void alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline() {
+        assertThatItCommitsFromADistanceOf(12);
+    }
+
+    @Test
     @ExpectedToFail(
             value = "journal/bugs/a-transaction-loses-once-for-each-unopened-key.md",
             withExceptions = AssertionError.class)
-    void alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline() {
-        assertThatItCommitsFromADistanceOf(12);
+    void andIfThatTakesFiveSixthsOfIt() {
+        assertThatItCommitsFromADistanceOf(27);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6, 12})
+    void andTheWritersOfThoseKeysHardlyWaitForIt(int millis) {
+        story.cluster.links().lengthen(stranger.name(), Micros.ofMillis(millis));
+        story.passMillis(4_000);
+
+        assertThatItCommitsFromADistanceOf(millis);
+
+        story.passMillis(1_000);
+        assertThat(longestWriteMicros).isLessThan(Micros.ofMillis(200));
     }
 
     private void assertThatItCommitsFromADistanceOf(int millis) {
@@ -50,7 +70,10 @@ class LosingOnARemoteShareTest {
                                 .sum()));
         for (int i = 0; !call.isDone(); i++) {
             int step = i;
-            var unused = owner.hawser().runAsync(tx -> slots.put(tx, 37 * step % KEYS, step));
+            long startMicros = story.cluster.timeline().nowMicros();
+            var unused = owner.hawser()
+                    .runAsync(tx -> slots.put(tx, 37 * step % KEYS, step))
+                    .thenRun(() -> longestWriteMicros = Math.max(longestWriteMicros, story.cluster.timeline().nowMicros() - startMicros));
             story.passMillis(1_000 / KEYS);
         }
 
