@@ -4,7 +4,7 @@ Reports: a tester. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the clients.
 
-**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, can be aborted as a conflict on a slow link or a busy machine, so read them with `getAll`.
+**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, is aborted as a conflict if those round trips alone take over about half of its deadline, so read them with `getAll`.
 
 **How it showed.** A transaction read 200 keys of an unopened share, each of which was written once a second. In both clients it was aborted as `CONFLICT` after 10 s.
 
@@ -16,6 +16,26 @@ Going on after a stale fetch would show a body two moments. Claiming the whole m
 
 **Cost.** A run that reads other keys than the last may fetch up to 256 objects in vain. Keys that change within every round trip still take a run each, though a run now takes a few round trips in all.
 
-**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, and "a run that follows a loss fetches the keys of the last one together" in `remote.test.ts`. Both failed before the fix. `alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline` is expected to fail.
+**The second cause.** A run kept its turn while it went on to new keys, where the turn does not help. In Java each such loss also doubled the lease. So the known keys' writers waited, the keys then had to rest for twice as long, and three fifths of the call's time went to rests.
 
-**What is left.** Such a call still needs a dozen runs or more. In the tester's case, where all six calls had starved, five committed on three cores, and two when other clusters shared those cores. Claiming the whole map after several losses has not been tried.
+**The second fix.** After a run with a turn has ended at a stale key that the turn did not claim, the next turn is given back after about two round trips. By then the known keys have been fetched. Any other loss is followed by a whole turn, as before. Both clients do this.
+
+We first only asked for a short lease. The calls committed, but writers then waited for up to 6.7 s. The leader adds to a lease what turns have lately taken, which it had learnt from this call, and by our reading it rests no key from a request for so short a lease. TypeScript's leases had always been that short.
+
+These are single seeds of the Java client in the simulation, with each key written once a second.
+
+| Keys; round trip, ms | The call, s: before; after | A writer's longest wait, ms: before; after |
+|---|---|---|
+| 150; 2 | 1.1; 0.6 | 326; 123 |
+| 150; 12 | 6.3; 2.4 | 279; 54 |
+| 150; 24 | Aborted; 4.9 | 365; 91 |
+| 150; 40 | Aborted; 9.7 | 466; 138 |
+| 200; 24 | Aborted; 8.8 | 311; 90 |
+| 333; 12 | Aborted; 4.9 | 551; 133 |
+| 500; 6 | Aborted; 4.6 | 126; 43 |
+
+The run that reaches the last key no longer has a turn when it commits, so such a call may take one run more.
+
+**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, `alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline` and `andTheWritersOfThoseKeysHardlyWaitForIt`. In `remote.test.ts`, "a run that follows a loss fetches the keys of the last one together" and "a run that is still finding its keys…". Each failed before its fix. `andIfThatTakesFiveSixthsOfIt` is expected to fail.
+
+**What is left.** Each stale key still costs a run, and two round trips more. So such a call takes up to twice as long as its fetches alone. Claiming and fetching the whole map after several losses has not been tried.

@@ -14,7 +14,6 @@ WORST = [
     'the-abort-storm.md',
     'half-of-the-stores-stop-every-group.md',
     'a-cold-start-cannot-spare-the-first-three-stores.md',
-    'a-failover-at-full-load-fails-calls.md',
 ]
 HEAD = re.compile(r'# (?P<title>.+)\n\nReports: (?P<reports>.+?)\. Harm: (?P<harm>.+?)\. State: (?P<state>.+?)\.\n')
 FOR_USERS = re.compile(r'\*\*For users\.\*\* (.+?)(?:\n\n|\n?\Z)', re.S)

@@ -20,6 +20,7 @@ async function slowCluster() {
   return {
     inProgress: () => started - outcomes.length,
     gateway,
+    awaitChange: () => void hawser.tryTransact((tx) => yard.get(tx, 'gate') ?? tx.awaitChange(), { deadlineMs: 120_000 }),
     atCluster,
     outcomes,
     count: (status: string) => outcomes.filter((outcome) => outcome.status === status).length,
@@ -149,6 +150,18 @@ test('nor is anything in a longer one, while the calls can meet their deadlines'
   await cluster.offer(4, 8, 10);
 
   expect(cluster.count('committed')).toBe(200 * 19);
+});
+
+test('callers in the queue are refused nothing while ever more calls await a change', async () => {
+  const cluster = await slowCluster();
+  await cluster.offer(2, 2);
+  for (let ms = 0; ms < 15_000; ms += STEP_MS) {
+    for (let call = 0; call < 4 && ms > 3000; call++) cluster.awaitChange();
+    await cluster.offer(200 - cluster.inProgress(), STEP_MS / 1000);
+  }
+
+  expect(cluster.count('committed')).toBeGreaterThan(3000);
+  expect(cluster.count('refused')).toBe(0);
 });
 
 test('refusals say when to try again, and stop with the overload', async () => {

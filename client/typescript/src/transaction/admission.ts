@@ -69,9 +69,13 @@ export class Admission {
     this.#letIn();
   }
 
+  reviewGrowth(): void {
+    this.cuts.review(this.#queue.size + this.#load.inFlight);
+  }
+
   beginSweep(): void {
     this.#limiter.isSurging = this.cuts.isSurge(this.#forecast.perMs);
-    this.cuts.beginSweep(this.#limiter.isSurging);
+    this.cuts.beginSweep(this.#limiter.isSurging, this.#queue.size > 0);
   }
 
   /** Hears how many calls await turns in the share in which most do. */

@@ -247,7 +247,7 @@ export class Calls implements CallContext {
 
   #review(): void {
     this.admission.review();
-    this.admission.cuts.review(this.#byId.size);
+    this.admission.reviewGrowth();
     this.#outages.review(this.connection, this.admission.viewStandsStill());
   }
 

@@ -12,16 +12,19 @@ export class Crowd {
 }
 
 /**
- * Decides in which sweeps an overload's queues are cut short. It watches the `Growth` of all the process's calls, which cuts every queue, and
- * that of the calls which have had to wait for each share's keys, which cuts that share's lines. One line has too few calls to tell an overload
- * from chance.
+ * Decides in which sweeps an overload's queues are cut short. It watches the `Growth` of all the process's work, which cuts every queue if the
+ * process's own is among them, and that of the calls which have had to wait for each share's keys, which cuts that share's lines. One line has too
+ * few calls to tell an overload from chance.
  */
 export class Cuts {
   readonly #all = new Crowd();
   readonly #byShare = new Map<string, Crowd>();
 
+  /** Takes how many calls are queued or in flight. Those that await a change or a lost group may grow in number for ever, and are no work. */
   review(calls: number): void {
-    this.#all.growth.advance(calls);
+    let work = calls;
+    for (const crowd of this.#byShare.values()) work += crowd.calls;
+    this.#all.growth.advance(work);
   }
 
   /** Tells whether the process starts far more calls than so many, which it has lately got through. */
@@ -29,8 +32,9 @@ export class Cuts {
     return this.#all.growth.isOverloaded || this.#all.growth.outruns(perMs);
   }
 
-  beginSweep(isSurge: boolean): void {
-    this.#all.cutBelowMs = this.#all.growth.waitMsIfToBeCut(isSurge);
+  beginSweep(isSurge: boolean, hasQueue: boolean): void {
+    // Without a queue the growth is that of some share's lines, which must not cost another share's calls anything.
+    this.#all.cutBelowMs = hasQueue ? this.#all.growth.waitMsIfToBeCut(isSurge) : 0;
     for (const [share, crowd] of this.#byShare) {
       if (crowd.calls > 0) crowd.usedAtMs = performance.now();
       else if (performance.now() - crowd.usedAtMs > TUNING.slowSpellMs) this.#byShare.delete(share);
