@@ -20,7 +20,8 @@ async function slowCluster() {
   return {
     inProgress: () => started - outcomes.length,
     gateway,
-    awaitChange: () => void hawser.tryTransact((tx) => yard.get(tx, 'gate') ?? tx.awaitChange(), { deadlineMs: 120_000 }),
+    awaitChange: () =>
+      void hawser.tryTransact((tx) => yard.get(tx, 'gate') ?? tx.awaitChange(), { deadlineMs: 120_000 }),
     atCluster,
     outcomes,
     count: (status: string) => outcomes.filter((outcome) => outcome.status === status).length,

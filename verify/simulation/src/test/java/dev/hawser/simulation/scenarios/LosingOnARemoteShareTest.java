@@ -73,7 +73,8 @@ class LosingOnARemoteShareTest {
             long startMicros = story.cluster.timeline().nowMicros();
             var unused = owner.hawser()
                     .runAsync(tx -> slots.put(tx, 37 * step % KEYS, step))
-                    .thenRun(() -> longestWriteMicros = Math.max(longestWriteMicros, story.cluster.timeline().nowMicros() - startMicros));
+                    .thenRun(() -> longestWriteMicros = Math.max(
+                            longestWriteMicros, story.cluster.timeline().nowMicros() - startMicros));
             story.passMillis(1_000 / KEYS);
         }
 
