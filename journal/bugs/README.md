@@ -638,7 +638,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A drain during a rollout stops two of three servers](a-drain-during-a-rollout-stops-two-servers.md) | issue 78 | broken promise | fixed |
 | [`drain` says that a time keeper holds nothing](a-drained-time-keeper-is-said-to-hold-nothing.md) | issue 78 | broken promise | fixed |
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
-| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | open, without a test |
+| [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | fixed |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A forgotten tab cannot show a presence that nests a record](a-forgotten-tab-loses-its-presence.md) | none | broken promise | fixed |
@@ -926,6 +926,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [Updates of different fields waited for each other until most were refused](updates-of-different-fields-queue-up-in-typescript.md) | a tester | broken promise | fixed |
+| [Calls that await a change count as an overload](waiting-calls-count-as-an-overload.md) | none | broken promise | fixed |
 | [The steps for adding a server do not wait for it to join](waiting-for-a-server-that-has-not-joined.md) | none | broken promise | fixed |
 | [After widening to `BigDecimal`, old programs read nothing](widened-number-cannot-be-read.md) | C16 | broken promise | fixed |
 | [A process that wakes is refused on old news](woken-process-is-refused-on-old-news.md) | K21 | broken promise | fixed |
