@@ -103,3 +103,4 @@ In that run an edit's attempt took 17.2 ms from its gateway and back, of which t
 - **Turns have a capacity.** About 100 of 256 entries can be held at once, so 1,900 edits a second need a turn of under 53 ms, from one commit to the next. On very bad hosts, where the prototype's header collapsed too, they were served 1,830 times a second and waited 5 s. The prototype's entries take no turns, and had a p50 of 65 ms there. No order of grants could hold more than 128, so only a shorter way helps much.
 - **The header shares the leader's inbox** with the entries, so it is served slowly until they have drained.
 - **`stutter-spell` has no wide band that we have measured.** The storm on real processes needs the whole berth, and so about twelve quiet cores. Five runs with 66 writers, on four cores of a machine whose load was 55 to 110, prove nothing. The old code was normal after 6 and 0 s, and failed 0 and 33 calls. The new was normal after 2, 4 and 0 s, and failed 8,659, 0 and 2. The first of those ran at the highest load, and we did not trace its refusals.
+  A later pair had 90 writers and 3,200 commits a second on four busy cores. Neither failed a call. Release 0.6.0, under today's benchmark, was normal at once, and today's code after 3 s. At that size no queue outlasts the spell, so the fault still does not show the storm.
