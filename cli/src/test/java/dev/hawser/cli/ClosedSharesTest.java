@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.hawser.FeedCommit;
 import dev.hawser.Hawser;
 import dev.hawser.HistoryQuery;
+import dev.hawser.Outcome;
 import dev.hawser.Range;
+import dev.hawser.RefusalReason;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
 import dev.hawser.Snapshot;
+import dev.hawser.Transaction;
 import dev.hawser.UnavailableException;
 import dev.hawser.cli.common.Futures;
 import dev.hawser.cli.transfer.Filling;
@@ -27,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -200,6 +204,20 @@ class ClosedSharesTest {
                         .succeeded())
                 .hasLineCount(2)
                 .doesNotContain("yard/new");
+    }
+
+    @Test
+    void aValueThatOnlyAClosedShareHasIsNoDuplicateYet() throws Exception {
+        SharedMap<Integer, Box> used = importAPart();
+        Consumer<Transaction> arrival = tx -> used.put(tx, 1, new Box(0, ""));
+
+        assertThat(hawser.runAsync(arrival).get())
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.reason()).isEqualTo(RefusalReason.UNAVAILABLE));
+
+        run("discard", "yard/*").succeeded();
+        hawser.run(arrival);
     }
 
     @Test

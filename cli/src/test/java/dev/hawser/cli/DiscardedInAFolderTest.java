@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.hawser.Hawser;
 import dev.hawser.Share;
+import dev.hawser.cli.transfer.Filling;
+import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.kernel.keys.Key;
 import dev.hawser.server.host.imports.LoadNote;
 import dev.hawser.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,6 +97,32 @@ class DiscardedInAFolderTest {
                                 .contains("MSKU1"))
                         .isEqualTo(fate.equals("reopen"));
             }
+        }
+    }
+
+    @Test
+    void aShareThatWasAboutToOpenAtTheBaseLosesNoCommit(@TempDir Path temporary) throws Exception {
+        Path folder = temporary.resolve("port");
+        try (var cluster = TestCluster.start(1)) {
+            var filler = (HawserClient) cluster.connect();
+            filler.fillAs(Filling.BY_A_RESTORE);
+            Share share = filler.create("yard/new");
+            filler.run(tx -> LoadNote.finished(0).write(((RawTransaction) tx).writer("yard/new"), "restore"));
+            try (var backup = new RunningBackup(cluster.addresses(), folder)) {
+                backup.awaitThePresent();
+                filler.run(tx -> share.map("slots", String.class).put(tx, "A1", "MSKU1"));
+                backup.awaitThePresent();
+            }
+            filler.reopen(filler.closedShares());
+            filler.run(tx -> share.map("slots", String.class).put(tx, "A2", "MSKU2"));
+            filler.delete("yard/new", filler.locate("yard/new").id());
+
+            try (var backup = new RunningBackup(cluster.addresses(), folder)) {
+                backup.awaitThePresent();
+            }
+
+            assertThat(hawser("changes", "yard/*", "--from", folder).succeeded())
+                    .contains("MSKU2");
         }
     }
 }

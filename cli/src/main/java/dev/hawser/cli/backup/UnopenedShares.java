@@ -19,6 +19,9 @@ final class UnopenedShares {
     private final Map<Integer, Unopened> byId = new HashMap<>();
     private final Set<Integer> discarded = new HashSet<>();
 
+    /** A base goes by the notes, which are finished a little before the directory opens a share. So a later listing may call these closed. */
+    private final Set<Integer> openInBase = new HashSet<>();
+
     private static final class Unopened {
         final Set<Long> commitTimes = new HashSet<>();
         String name = "";
@@ -49,6 +52,7 @@ final class UnopenedShares {
     UnopenedShares(Manifest base, Path baseFile) throws IOException {
         closures.take(base);
         base.ids().stream().filter(closures::isListedClosed).forEach(id -> byId.put(id, new Unopened()));
+        base.ids().stream().filter(closures::isListedOpen).forEach(openInBase::add);
         if (byId.isEmpty()) {
             return;
         }
@@ -71,7 +75,7 @@ final class UnopenedShares {
         for (HistoryRecord record : HistoryRecord.readAll(logged.increment().records())) {
             Set<Unopened> changed = new HashSet<>();
             for (HistoryRecord.Changes next = record.changes(); next.advance(); ) {
-                if (!closures.isListedOpen(next.share())) {
+                if (!closures.isListedOpen(next.share()) && !openInBase.contains(next.share())) {
                     take(next, record.position().time(), changed);
                 }
             }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -29,6 +30,9 @@ public final class BulkWriter {
     private static final long BYTES_AT_ONCE = 8 << 20;
 
     private static final int MOST_IN_FLIGHT = 32;
+    /** A turn ends with its commit, so asking for more than is needed costs others nothing. */
+    private static final Duration LEAST_LONG_TURN = Duration.ofSeconds(5);
+
     private static final Duration REST_AFTER_OVERLOAD = Duration.ofSeconds(1);
 
     /** A server that stalls under the load seems to be away, as does one that fails over. Both are back within so many rests. */
@@ -48,6 +52,14 @@ public final class BulkWriter {
         private static final long serialVersionUID = 1;
 
         private OverloadException(String message) {
+            super(message);
+        }
+    }
+
+    private static final class TooSlowException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        private TooSlowException(String message) {
             super(message);
         }
     }
@@ -89,11 +101,28 @@ public final class BulkWriter {
         submit(new Work(TransactionOptions.labelled(job).untilDurable(), body, onDuplicate));
     }
 
-    /** Waits until the transaction has committed and later ones see it, and returns the result of the run that has committed. */
+    /**
+     * Waits until the transaction has committed and later ones see it, and returns the result of the run that has committed. If other writers
+     * beat it, and an ordinary turn is too short for its body, it asks for a long one.
+     */
     public <T> T call(Function<RawTransaction, T> body) {
         var result = new AtomicReference<T>();
-        submit(new Work(TransactionOptions.labelled(job), tx -> result.set(body.apply(tx)), BulkWriter::stop));
-        awaitAll();
+        var longestNanos = new AtomicLong();
+        Consumer<RawTransaction> timed = tx -> {
+            long start = System.nanoTime();
+            result.set(body.apply(tx));
+            longestNanos.accumulateAndGet(System.nanoTime() - start, Math::max);
+        };
+        TransactionOptions options = TransactionOptions.labelled(job);
+        try {
+            submit(new Work(options, timed, BulkWriter::stop));
+            awaitAll();
+        } catch (TooSlowException beaten) {
+            Duration bodyTime = Duration.ofNanos(Math.max(LEAST_LONG_TURN.toNanos(), 2 * longestNanos.get()));
+            submit(new Work(
+                    options.longRunning(bodyTime, tx -> timed.accept((RawTransaction) tx)), timed, BulkWriter::stop));
+            awaitAll();
+        }
         return Objects.requireNonNull(result.get());
     }
 
@@ -208,6 +237,9 @@ public final class BulkWriter {
             String message = "The " + job + " was interrupted: " + outcome + ". Run it again to go on.";
             if (outcome instanceof Outcome.Refused<Boolean> refused && refused.reason() == RefusalReason.OVERLOADED) {
                 throw new OverloadException(message);
+            } else if (outcome instanceof Outcome.Refused<Boolean> refused
+                    && refused.reason() == RefusalReason.TOO_SLOW) {
+                throw new TooSlowException(message);
             }
             throw new IllegalStateException(message);
         }

@@ -7,9 +7,11 @@ import dev.hawser.Hawser;
 import dev.hawser.Outcome;
 import dev.hawser.RefusalReason;
 import dev.hawser.TransactionId;
+import dev.hawser.TransactionOptions;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class BulkWriterTest {
@@ -34,6 +36,21 @@ class BulkWriterTest {
         writer.submit(tx -> {});
 
         assertThatThrownBy(writer::awaitAll).hasMessageContainingAll("UNAVAILABLE", "Run it again");
+    }
+
+    @Test
+    void aBodyThatIsTooSlowForAnOrdinaryTurnGetsALongOne() {
+        var strict = (Hawser) Proxy.newProxyInstance(
+                Hawser.class.getClassLoader(), new Class<?>[] {Hawser.class}, (proxy, method, arguments) -> {
+                    var unused = ((Function<?, ?>) arguments[1]).apply(null);
+                    return CompletableFuture.completedFuture(
+                            ((TransactionOptions) arguments[0]).longRunning() == null
+                                    ? new Outcome.Refused<Boolean>(ID, RefusalReason.TOO_SLOW, "too slow")
+                                    : new Outcome.Committed<>(ID, 1, 1, Outcome.Visibility.IN_VIEW, true));
+                });
+
+        assertThat(new BulkWriter(strict, "import").<Integer>call(tx -> calls.incrementAndGet()))
+                .isEqualTo(2);
     }
 
     private Hawser unavailableFor(int refusals) {

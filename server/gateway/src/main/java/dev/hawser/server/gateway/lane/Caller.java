@@ -62,5 +62,8 @@ public interface Caller {
     /** Sends all that the process lacks while the last holder's attempt is replicated, so that the grant need carry little more than that. */
     void onTurnIsNear();
 
+    /** Tells whether it is an operator's, or has had a share that an import or a restore keeps closed. */
+    boolean knowsClosedShares();
+
     boolean isClosed();
 }

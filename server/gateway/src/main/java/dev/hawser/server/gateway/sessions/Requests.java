@@ -60,6 +60,7 @@ final class Requests {
     private final ClosedShares closedShares;
     private final PageRoom pageRoom;
     private final boolean forAnOperator;
+    private boolean hasHadClosedShare;
     private final FeedRequests.Asker feedAsker;
     private final int maxOpenShares;
 
@@ -309,6 +310,11 @@ final class Requests {
     /** Takes shares that the session has got by its hello, an open or a reopen. */
     void onJoined(List<ShareEntry> shares) {
         closedShares.keepAlive(shares);
+        hasHadClosedShare |= shares.stream().anyMatch(ShareEntry::isClosed);
+    }
+
+    boolean knowsClosedShares() {
+        return forAnOperator || hasHadClosedShare;
     }
 
     private void resolve(Resolve resolve, int bytes) {

@@ -626,6 +626,11 @@ final class Session implements Caller, Fetches.Reader {
     }
 
     @Override
+    public boolean knowsClosedShares() {
+        return requests.knowsClosedShares();
+    }
+
+    @Override
     public boolean isClosed() {
         return closed;
     }
