@@ -8,6 +8,7 @@ import dev.hawser.server.gateway.access.SharedKeys;
 import dev.hawser.server.host.config.StartupException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,6 +80,9 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
 
     private volatile String failure = "";
 
+    /** A fetch that hangs outlasts a client's hello, which would then be repeated for ever and never be answered. */
+    private volatile boolean hasTimedOut;
+
     /** Takes an address or a file with a key set, or a file with one public key in PEM. */
     TokenKeys(URI location, Duration outage, Path dataFolder, BooleanSupplier maySave) {
         this.outage = outage;
@@ -104,7 +108,9 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
 
     /** Tells whether a token should wait for {@link #nextFetch}, as its key may be new, or the keys are only those from before the start. */
     boolean needsFetch(JWSHeader header) {
-        return !isFile && (!firstRefresh.isDone() || keys().candidates(header).isEmpty());
+        return !isFile
+                && (!firstRefresh.isDone()
+                        || (!hasTimedOut && keys().candidates(header).isEmpty()));
     }
 
     /** Completes once a fetch has been tried. It causes none, as anybody can present a token, and must not make the server flood an issuer. */
@@ -227,7 +233,9 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         try {
             take(source.read());
             failure = "";
+            hasTimedOut = false;
         } catch (IOException failed) {
+            hasTimedOut = failed instanceof SocketTimeoutException;
             if (failure.isEmpty()) {
                 LOG.warn(
                         "Cannot use {}, so its earlier keys count until {}: {}",

@@ -412,6 +412,26 @@ class JwtAuthenticatorTest {
     }
 
     @Test
+    void onceAFetchHasTimedOutNoTokenWaitsForTheNext() throws Exception {
+        JWSHeader unknown =
+                new JWSHeader.Builder(JWSAlgorithm.ES256).keyID("unknown").build();
+        try (var provider = new StandInProvider(key.toPublicJWK());
+                var keys = new TokenKeys(provider.address(), outage, dataFolder, () -> false)) {
+            provider.fallSilent();
+            while (!keys.problem().contains("timed out")) {
+                Thread.sleep(50);
+            }
+            keys.nextFetch().join();
+            assertThat(keys.needsFetch(unknown)).isFalse();
+
+            provider.publish(key.toPublicJWK());
+            while (!keys.needsFetch(unknown)) {
+                Thread.sleep(50);
+            }
+        }
+    }
+
+    @Test
     void aGatewayWithoutKeysSaysSo() throws Exception {
         assertThat(authenticator.canAcceptAnyToken()).isTrue();
 
