@@ -188,6 +188,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An optimistic transaction's body reads another's pending write](a-body-reads-another-transactions-pending-write.md) | 51 | wrong answer | fixed |
 | [A body read half of its own update](a-body-reads-half-of-its-own-update.md) | a tester | wrong answer | fixed |
 | [A call reports the commit of another process with the same id as its own](a-call-takes-its-rivals-commit.md) | none | wrong answer | fixed |
+| [A closed share aborts applications' commits as `DUPLICATE`](a-closed-share-aborts-commits-as-duplicates.md) | none | wrong answer | fixed |
 | [A column of large or tiny floats was imported as text](a-column-of-large-floats-imports-as-text.md) | none | wrong answer | fixed |
 | [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
@@ -208,6 +209,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A feed read a key whose components were reordered](a-feed-reads-a-reordered-key.md) | 61 | wrong answer | fixed |
 | [A filtered list keeps showing an edit whose transaction was aborted](a-filtered-list-keeps-an-aborted-edit.md) | 51 | wrong answer | fixed |
 | [A restore that has finished is told to make a new cluster](a-finished-restore-is-told-to-make-a-new-cluster.md) | none | wrong answer | fixed |
+| [`changes --from` leaves out the commits of a share that was about to open at the base](a-folder-drops-a-reopened-shares-commits.md) | none | wrong answer | fixed |
 | [`changes --from` gives the commits of a restore that was discarded](a-folder-gives-a-discarded-restore.md) | none | wrong answer | fixed |
 | [A forced directory forgets a fence](a-forced-directory-forgets-a-fence.md) | none | wrong answer | fixed |
 | [A forced group uses a term of its lost history again](a-forced-group-uses-a-lost-term-again.md) | none | wrong answer | fixed |
@@ -535,6 +537,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A full batch drops a decided commit, and its shares stand still](a-full-batch-drops-a-decided-commit.md) | none | hang | fixed |
 | [A move in a full cluster hangs, and its share cannot be deleted](a-full-cluster-cannot-delete-a-moving-share.md) | none | hang | fixed |
 | [A gateway waits for ever for a share in a group that has lost all trace of it](a-gateway-waits-for-a-group-that-lost-a-share.md) | none | hang | fixed |
+| [While the provider hangs, a token of an unknown key gets no answer](a-hanging-provider-leaves-unknown-keys-unanswered.md) | none | hang | fixed |
 | [A request on a kept HTTP connection hangs when its token has ended](a-kept-connection-hangs-when-its-token-ends.md) | none | hang | fixed |
 | [A backup of many shares cannot survive the loss of its session](a-large-backup-cannot-reconnect.md) | none | hang | fixed |
 | [A large commit sets off elections](a-large-commit-sets-off-elections.md) | none | hang | fixed |
@@ -663,6 +666,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A valid `jwks-url` with `@`, `%` or `:` in its path is refused](a-jwks-url-with-an-at-sign-is-refused.md) | none | broken promise | fixed |
 | [Nothing commits after a keeper has restarted beside a lost group that had two](a-keeper-restarts-beside-a-lost-group.md) | none | broken promise | fixed |
 | [A lapse leaves an import's changes to shares in use without its new shares](a-lapse-leaves-an-imports-changes-without-its-new-shares.md) | none | broken promise | fixed |
+| [A large import beside one writer is always refused as `TOO_SLOW`](a-large-import-beside-one-writer-is-too-slow.md) | none | broken promise | fixed |
 | [A large `import --overwrite` with a few swaps under a unique index fails on every run](a-large-import-with-a-few-swaps-never-ends.md) | none | broken promise | fixed |
 | [An overloaded Java process ran every body, filled its heap and collapsed](a-late-loop-is-flooded-with-runs.md) | none | broken promise | fixed |
 | [A token that is renewed eight seconds late ends a Python connection for good](a-late-token-ends-pythons-connection-for-good.md) | issue 77 | broken promise | fixed |
