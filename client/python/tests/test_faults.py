@@ -149,6 +149,19 @@ class FaultsTest(unittest.TestCase):
         with self.assertRaisesRegex(Refused, "another cluster"):
             hawser.wait_for(lambda now: not self.slots.items(now), PATIENCE)
 
+    def test_another_cluster_of_the_last_release_ends_the_connection_too(self) -> None:
+        """See journal/bugs/python-waits-for-good-after-a-restore-into-the-last-release.md."""
+        def as_the_last_release(request: Request) -> Reply:
+            headers = {name: text for name, text in request.headers.items() if not name.startswith("Hawser-")}
+            return self.without(self.proxy.pass_on(request._replace(headers=headers)), "hawser-cluster")
+
+        for first in (self.proxy.pass_on, as_the_last_release):
+            self.proxy.gateway, self.proxy.rule = GATEWAY, first
+            hawser = self.connect()
+            self.proxy.gateway, self.proxy.rule = OTHER_CLUSTER, as_the_last_release
+            self.proxy.cut_streams()
+            self.assertRaisesRegex(Refused, "another cluster", hawser.wait_for, lambda now: False, PATIENCE)
+
     @staticmethod
     def without(reply: Reply, header: str) -> Reply:
         return reply._replace(headers={name: text for name, text in reply.headers.items() if name.lower() != header})

@@ -1,5 +1,5 @@
 import { describe, expect, expectTypeOf, test } from 'vitest';
-import { asNew, Decimal, MappingError, type Shaped } from '../src/index.js';
+import { asNew, Decimal, field, MappingError, type Shaped } from '../src/index.js';
 import type { AnyShape } from '../src/values/shape.js';
 import { useCluster } from './support/cluster.js';
 import { storing } from './support/local-share.js';
@@ -260,7 +260,7 @@ describe('a union', () => {
         ...[Array.from, (all: string) => new Set(all)].map((to) => [...'abb'].map((all) => ({ of: to(all) }))),
       ],
     ] as [unknown, unknown[], unknown[]][];
-    for (const [placed, [field, fees, loads]] of places.flatMap((placed) =>
+    for (const [placed, [amount, fees, loads]] of places.flatMap((placed) =>
       types.map((type) => [placed, type] as const),
     )) {
       const members = Object.entries({ Fee: fees, Load: loads });
@@ -268,9 +268,7 @@ describe('a union', () => {
         for (const [$type, [, written, after]] of members.filter(([name]) => name !== first || name === 'Fee')) {
           for (const key of ['a', 'b']) {
             const { local, boxes, stored } = storing({ a: placed({ $type: first, amount: before }) });
-            const jobs = boxes.withShape(
-              placed(unionOf({ Fee: { amount: field }, Load: { amount: field } })) as AnyShape,
-            );
+            const jobs = boxes.withShape(placed(unionOf({ Fee: { amount }, Load: { amount } })) as AnyShape);
 
             local.run((tx) => jobs.put(tx, key, placed({ $type, amount: written })));
 
@@ -326,6 +324,52 @@ describe('a union', () => {
       expect(stored).toEqual(after!(2.5));
     }
   });
+
+  // journal/bugs/a-computed-update-gives-a-null-decimal-a-float.md
+  test.for(['open', 'remote'] as const)(
+    'or a record has a computed field take the type that a set one would: %s',
+    async (how) => {
+      const [newer, older] = [await cluster.connect(), await cluster.connect()];
+      const name = `unions/computed/${how}`;
+      const all = (await newer.create(name)).map('lines').withShape('any');
+      const share = how === 'open' ? await older.open(name) : await older.remote(name);
+      const price = new Decimal('0.10');
+      const updates = [{ set: { total: field('price').times(3) } }, { max: { total: 0.3 } }, { add: { total: 0.3 } }];
+      for (const total of ['number?', 'number'] as const) {
+        const own = { price: 'number', total } as const;
+        for (const [shape, type] of [
+          [own, {}],
+          [{ $type: { Line: own } }, { $type: 'Line' }],
+        ] as const) {
+          for (const update of updates.slice(0, total === 'number' ? 3 : 2)) {
+            await newer.transact((tx) => {
+              all.overwrite(tx, 'a', { ...type, price, total: price });
+              all.overwrite(tx, 'b', { ...type, price });
+            });
+
+            await older.transact((tx) =>
+              share
+                .map('lines')
+                .withShape(shape as AnyShape)
+                .update(tx, 'b', update as object),
+            );
+
+            expect(await newer.transact((tx) => all.get(tx, 'b'))).toEqual({
+              ...type,
+              price,
+              total: new Decimal('0.3'),
+            });
+          }
+          await newer.transact((tx) => all.overwrite(tx, 'b', { ...type, price }));
+          const lines = share.map('lines').withShape(shape as AnyShape);
+
+          await older.transact((tx) => lines.put(tx, 'b', { ...(lines.require(tx, 'b') as object), total: 0.3 }));
+
+          expect(await newer.transact((tx) => all.get(tx, 'b'))).toEqual({ ...type, price, total: new Decimal('0.3') });
+        }
+      }
+    },
+  );
 
   // journal/bugs/an-update-changes-a-records-type.md
   test("whose shape lists all members' fields together has no $type changed by an update", () => {

@@ -36,6 +36,8 @@ export class ComputedUpdate {
     private readonly program: Program,
     /** The values that it merely sets. */
     private readonly patch: Uint8Array,
+    /** The fields that are read as numbers, and become decimals if they have no value yet. */
+    private readonly newDecimals: readonly Key[],
   ) {}
 
   write(onlyIf: object, ordinal: number): void {
@@ -69,7 +71,11 @@ export class ComputedUpdate {
   /** Returns the fields that are read as numbers, and must stay decimals. */
   #widenedIn(object: Uint8Array | undefined): Key[] {
     const stored = readFields(object);
-    return this.program.names.filter((name) => isWidened(stored.get(name)?.[0], layoutOfField(this.layout, name)));
+    return this.program.names.filter((name) => {
+      const tag = stored.get(name)?.[0] ?? Tag.null;
+      if (tag === Tag.null) return object !== undefined && this.newDecimals.includes(name);
+      return isWidened(tag, layoutOfField(this.layout, name));
+    });
   }
 
   /** Runs the program on an object as it is read with the layout. A leader has none. */
@@ -115,9 +121,9 @@ export class ComputedUpdate {
     if (!result) return writer.failGuard(key);
     const written = fieldsWritten(result);
     for (const name of this.#widenedIn(stored).filter((name) => written.has(name))) {
-      const before = decodeValue(readFields(stored).get(name)!) as Decimal;
+      const before = decodeValue(readFields(stored).get(name) ?? Uint8Array.of(Tag.null)) as Decimal | null;
       const after = decimalOf(fromQuantity(result.written.get(name)!) as number | bigint);
-      written.set(name, encodeValue(compareNumbers(before, after) === 0 ? before : after));
+      written.set(name, encodeValue(before && compareNumbers(before, after) === 0 ? before : after));
     }
     const object = writeFields(new Map([...written, ...readFields(this.patch)]));
     if (result.returned.size === 0) return writer.write({ kind: 'patchIfPresent', key, object });

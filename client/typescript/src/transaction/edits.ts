@@ -87,7 +87,9 @@ export class Edits {
     const label = `${writer.base.id}/${values.from}`;
     if (this.#sampled.has(label)) return;
     const need = { share: writer.base.identity, selection: { ...values, limit: 1, backwards: false } };
-    const inCopy = writer.sampleOf(values);
+    const first = writer.sampleOf(values);
+    // An entry that merely has been fetched is no sample for a field that it lacks itself.
+    const inCopy = first?.[0]?.key === site.key && !writer.hasAllOf(values) ? undefined : first;
     const samples = inCopy ?? this.glimpses?.of(need);
     // The next run could not see what lies before the first entry of a partial copy.
     const from = inCopy?.[0] && !writer.hasAllOf(values) ? inCopy[0].key : values.from;

@@ -4,6 +4,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -12,6 +13,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.ImmediateEventExecutor;
+import java.nio.channels.ClosedChannelException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
@@ -28,6 +31,13 @@ record Caller(
         Channel channel, HttpRoom.Claim claim, LongConsumer unread, Head head, AtomicReference<Runnable> onDismissal) {
     /** Sends one message at a time. */
     ChannelFuture send(HttpContent message) {
+        if (!channel.isOpen()) {
+            // If the server is stopping, the channel's loop may no longer be there to call a listener.
+            var unused = message.release();
+            unread.accept(0);
+            return new DefaultChannelPromise(channel, ImmediateEventExecutor.INSTANCE)
+                    .setFailure(new ClosedChannelException());
+        }
         unread.accept(message.content().readableBytes());
         return channel.writeAndFlush(message).addListener(written -> unread.accept(0));
     }

@@ -83,6 +83,12 @@ record Greeting(Versions versions, long clusterId, int from, long run, int to, i
             return "server %d speaks protocol %s, not %s: run releases that can work together"
                     .formatted(self, spoken, versions);
         }
+        // A cluster may still have such a server's version. But that server would answer by rules that have been mended
+        // since.
+        if (versions.newest() < spoken.newest() - 1) {
+            return "server %d is several releases ahead of server %d: upgrade all at once, as 'Upgrading' in docs/operations.md says"
+                    .formatted(self, from);
+        }
         if (clusterId != 0 && ownClusterId != 0 && clusterId != ownClusterId) {
             return "server %d is in cluster %016x and server %d in cluster %016x: check their seeds and data folders"
                     .formatted(self, ownClusterId, from, clusterId);
