@@ -86,6 +86,7 @@ export class Edits {
   sample(site: Site, writer: ShareWriter, prefix: Key, values: KeyRange): void {
     const label = `${writer.base.id}/${values.from}`;
     if (this.#sampled.has(label)) return;
+    this.#mustSee = true;
     const need = { share: writer.base.identity, selection: { ...values, limit: 1, backwards: false } };
     const first = writer.sampleOf(values);
     // An entry that merely has been fetched is no sample for a field that it lacks itself.

@@ -1,7 +1,7 @@
 package dev.hawser.server.host.http;
 
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelConfig;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -111,10 +111,14 @@ final class Reply {
 
     /** Its listener must not refer to this reply, whose entries are no longer counted. */
     private void finish(HttpContent last) {
-        ChannelConfig config = caller.channel().config();
+        Channel channel = caller.channel();
         boolean readsOn = mayStay;
         caller.claim().hold(0);
-        caller.send(last).addListener(written -> config.setAutoRead(readsOn));
+        caller.send(last).addListener(written -> {
+            if (channel.isOpen()) {
+                channel.config().setAutoRead(readsOn);
+            }
+        });
     }
 
     private static byte[] nextPiece(Iterator<String> text) {
