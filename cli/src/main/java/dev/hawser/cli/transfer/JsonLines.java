@@ -67,15 +67,11 @@ record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements En
     }
 
     static JsonEntry parse(String text) {
-        try (JsonParser in = Fractions.checkedIn(JSON.createParser(text))) {
-            JsonNode line = JSON.readTree(in);
+        try {
+            JsonNode line = treeOf(text);
             if (line instanceof ObjectNode entry && entry.path("value").isNull()) {
                 // An export of 0.4.0 shows a stored null like this.
                 entry.putObject("value").put("$object", Base64.getEncoder().encodeToString(Fields.of("", Values.NULL)));
-            }
-            if (line.isObject() && !line.has("share")) {
-                throw new IllegalArgumentException(
-                        "\"share\" is missing. For plain records, say where they go, as in --share yard/A --collection slots --key slot");
             }
             return JsonEntry.of(line);
         } catch (JsonProcessingException malformed) {
@@ -83,6 +79,26 @@ record JsonLines(TextFile file, Dialect.@Nullable Escapes escapes) implements En
                     "each line must be one whole JSON object. " + describe(malformed), malformed);
         } catch (IOException notOfAString) {
             throw new UncheckedIOException(notOfAString);
+        }
+    }
+
+    /** Plain records may have any numbers, so they are told of their options first. */
+    private static JsonNode treeOf(String text) throws IOException {
+        JsonNode line;
+        try (JsonParser in = Fractions.checkedIn(JSON.createParser(text))) {
+            line = JSON.readTree(in);
+        } catch (IllegalArgumentException noFloat) {
+            requireShareIn(JSON.readTree(text));
+            throw noFloat;
+        }
+        requireShareIn(line);
+        return line;
+    }
+
+    private static void requireShareIn(JsonNode line) {
+        if (line.isObject() && !line.has("share")) {
+            throw new IllegalArgumentException(
+                    "\"share\" is missing. For plain records, say where they go, as in --share yard/A --collection slots --key slot");
         }
     }
 
