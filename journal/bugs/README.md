@@ -192,6 +192,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A column of large or tiny floats was imported as text](a-column-of-large-floats-imports-as-text.md) | none | wrong answer | fixed |
 | [A comma in one column shrinks the numbers of another](a-comma-in-one-column-shrinks-the-numbers-of-another.md) | none | wrong answer | fixed |
 | [A commit across groups is dated after the outage that follows it](a-commit-across-groups-is-dated-after-an-outage.md) | none | wrong answer | fixed |
+| [A TypeScript update stored a float in a decimal field that had no value](a-computed-update-gives-a-null-decimal-a-float.md) | none | wrong answer | fixed |
 | [A consumer gets the parts of an import](a-consumer-gets-the-parts-of-an-import.md) | none | wrong answer | partly fixed |
 | [A continuous backup that ran during a whole restore offers its half-filled moments](a-continuous-backup-restores-half-of-a-restore.md) | none | wrong answer | fixed |
 | [A converter's constant carries another record's unknown fields](a-converters-constant-carries-unknown-fields.md) | none | wrong answer | fixed |
@@ -406,7 +407,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [`status` names as hottest a key that nobody fights over](status-blames-a-key-that-has-one-writer.md) | none | wrong answer | fixed |
 | [`status` and `/ready` see nothing when every group has lost a replica](status-misses-a-lost-replica.md) | H6 | wrong answer | fixed |
 | [`status` says for ever that a group is electing, when it has no majority](status-says-that-a-stopped-group-is-electing.md) | none | wrong answer | fixed |
-| [Servers and clients of 0.5.0 keep three wrong answers until they are upgraded](the-code-of-0-5-0-keeps-three-wrong-answers.md) | issue 78 | wrong answer | open, without a test |
+| [Clients of 0.5.0 keep a wrong answer until they are upgraded](the-code-of-0-5-0-keeps-three-wrong-answers.md) | issue 78 | wrong answer | open, without a test |
 | [The console calls a move visible, and draws it in its old slot](the-console-undoes-a-confirmed-move.md) | T4 | wrong answer | fixed |
 | [The example pages mix up the outcomes of their calls](the-example-pages-mix-up-outcomes.md) | a tester | wrong answer | fixed |
 | [The HTTP feed gives two different keys the same text](the-http-feed-gives-two-keys-one-name.md) | none | wrong answer | fixed |
@@ -598,6 +599,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An open on a link that breaks never succeeds, and outlasts its deadline](open-on-a-link-that-breaks.md) | K17 | hang | fixed |
 | [Optimistic edits of a long list freeze the page](optimistic-list-edits-freeze-the-page.md) | a tester | hang | fixed |
 | [Python's connection downloads its shares for ever](python-downloads-for-ever.md) | a trial | hang | fixed |
+| [Python waited for good after a restore into 0.6.0](python-waits-for-good-after-a-restore-into-the-last-release.md) | none | hang | fixed |
 | [Python waited for good on three refusals that would last](python-waits-for-good-on-a-lasting-refusal.md) | none | hang | fixed |
 | [A watcher whose executor rejects it once is not told](rejected-watcher-is-not-told.md) | C12 | hang | fixed |
 | [Repeats swamp a narrow link between servers](repeats-swamp-a-narrow-link-between-servers.md) | none | hang | fixed |
@@ -766,6 +768,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A starved client sweeps its calls, and reads no frames](a-starved-client-sweeps-and-reads-nothing.md) | none | broken promise | fixed |
 | [A starved cluster aborts calls as conflicts, and does not refuse them](a-starved-cluster-aborts-calls-as-conflicts.md) | a tester | broken promise | fixed |
 | [Under light load a starved store kept its lead](a-starved-store-keeps-its-lead-under-light-load.md) | T2 | broken promise | fixed |
+| [A stopping server logged an error for each HTTP call under way](a-stopping-server-logs-errors-for-http-calls.md) | none | broken promise | fixed |
 | [A store's gateway kept whole copies that only shortcuts still held](a-store-keeps-copies-for-shortcuts.md) | none | broken promise | fixed |
 | [One stray key outside an empty range made every use of the range throw](a-stray-key-shuts-an-empty-range.md) | a tester | broken promise | fixed |
 | [At the onset of a crushing overload, views go stale and calls are refused for it](a-sudden-overload-makes-views-stale.md) | L6 | broken promise | fixed |
