@@ -10,3 +10,4 @@ Four tests demanded that a later write pass, within 0.6 to 1 s, an earlier call 
 | "And the one whose fetch is held up commits too" in `write-order.test.ts` | It is no longer expected to fail |
 | `TypedTextTest.soDoesOneOfMovesAfterOneAnchor` and `keystrokesThatReadAnEntryWhichNobodyWritesKeepUpWithATypist` | They are no longer expected to fail |
 | "A write by %s is not overtaken" and "a burst of writes" in `write-order.test.ts` | They have two more ways to write |
+| `ClientStory` | A test can say what happens while a thread would block |

@@ -42,6 +42,10 @@ abstract class ClientStory {
     final ScriptedGateway gateway = new ScriptedGateway(loop);
     String token = "";
     boolean mayBlock;
+
+    /** Stands for what happens while a thread would block. */
+    Runnable whileBlocked = () -> {};
+
     Executor executor = loop;
     Executor spareExecutor = task -> executor.execute(task);
     HawserClient client;
@@ -77,7 +81,7 @@ abstract class ClientStory {
                 true,
                 false,
                 ClientTuning.DEFAULT);
-        HawserClient started = new HawserClient(settings, loop, gateway, () -> mayBlock, List.of());
+        HawserClient started = new HawserClient(settings, loop, gateway, this::block, List.of());
         gateway.take(ToGateway.Hello.class);
         return started;
     }
@@ -157,6 +161,11 @@ abstract class ClientStory {
 
     static Change settle(TxId id) {
         return new Change.Delete(Doubt.keyOf(id, 1));
+    }
+
+    private boolean block() {
+        whileBlocked.run();
+        return mayBlock;
     }
 
     static TxId foreign(long birth) {

@@ -8,9 +8,12 @@ import dev.hawser.TransactionId;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.raw.InsideBody;
 import dev.hawser.client.raw.Raw;
+import dev.hawser.kernel.bytes.Slice;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Denial;
 import dev.hawser.kernel.keys.Key;
+import dev.hawser.kernel.keys.KeyRange;
+import dev.hawser.kernel.lookup.Extract;
 import dev.hawser.kernel.objects.Change;
 import dev.hawser.kernel.objects.Guard;
 import dev.hawser.kernel.wire.ToGateway;
@@ -120,6 +123,30 @@ class WriteOrderTest extends ClientStory {
         bodies.get(0).run();
 
         assertSentInTurn("first", "second");
+    }
+
+    @Test
+    void norDoesAFetchThatItsThreadWaitsFor() {
+        var finding = client.remoteAsync("ship");
+        var nothing = new Extract(0, 1_000, KeyRange.ALL, Slice.of(new byte[0]), Key.EMPTY);
+        gateway.send(new ToProcess.Fetched(gateway.take(ToGateway.Fetch.class).request(), 9, 1, 0, nothing));
+        var lifts = done(finding).counter("lifts");
+        List<Runnable> bodies = new ArrayList<>();
+        executor = bodies::add;
+        var unused = client.runAsync(tx -> write(tx, "yard", "slot", "" + lifts.get(tx)));
+        executor = loop;
+        start("slot", "second");
+        whileBlocked = () -> {
+            whileBlocked = () -> {};
+            boolean wasInside = InsideBody.set(false);
+            loop.passMillis(400);
+            InsideBody.set(wasInside);
+        };
+
+        bodies.get(0).run();
+
+        assertThat(sent()).isEmpty();
+        assertThat(gateway.takeAll(ToGateway.Fetch.class)).hasSize(1);
     }
 
     @Test

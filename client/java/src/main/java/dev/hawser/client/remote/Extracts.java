@@ -85,6 +85,7 @@ public final class Extracts {
     /** Requests for those. The run waits for none of them until it needs it. */
     private final Map<Need, Request> early = new HashMap<>();
 
+    private volatile boolean isAwaitedInPlace;
     private int takenCount;
     private long time;
     private boolean isWhollyRenewed;
@@ -144,12 +145,20 @@ public final class Extracts {
         if (!setbacks.containsKey(share)) {
             List<Selection> gaps = gapAt(share, selection) == null ? batchesOf(selection) : allGapsIn(share, selection);
             gaps.forEach(gap -> send(share, gap));
-            if (!fetcher.awaitBriefly(answered())) {
+            isAwaitedInPlace = true;
+            boolean isAnswered = fetcher.awaitBriefly(answered());
+            isAwaitedInPlace = false;
+            if (!isAnswered) {
                 return Result.AWAITED;
             }
             takeAnswers();
         }
         return staleIn(share).isEmpty() ? Result.ADDED : Result.STALE;
+    }
+
+    /** Tells whether a body's thread waits for a fetch. Any thread may ask. */
+    public boolean isAwaitedInPlace() {
+        return isAwaitedInPlace;
     }
 
     /** Splits a selection of many keys into those that are asked for together. The run comes back for any that are left. */

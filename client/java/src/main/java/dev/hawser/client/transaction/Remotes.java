@@ -16,7 +16,7 @@ final class Remotes {
 
     private final Fetcher fetcher;
     private final long allowedMicros;
-    private @Nullable Extracts extracts;
+    private volatile @Nullable Extracts extracts;
     private @Nullable Extracts former;
     private @Nullable View suspendedOn;
     private long snapshotTime;
@@ -36,8 +36,10 @@ final class Remotes {
             extracts().assumptions().takeUnchecked();
             return snapshot;
         }
-        former = extracts == null ? former : extracts;
-        extracts = null;
+        if (extracts != null) {
+            former = extracts;
+            extracts = null;
+        }
         snapshotTime = latest.time();
         return latest;
     }
@@ -55,6 +57,12 @@ final class Remotes {
     CompletableFuture<Void> suspend(View snapshot) {
         suspendedOn = snapshot;
         return extracts().answered();
+    }
+
+    /** The loop may ask this while the body runs. */
+    boolean isFetchAwaitedInPlace() {
+        Extracts present = extracts;
+        return present != null && present.isAwaitedInPlace();
     }
 
     boolean isSuspended() {
