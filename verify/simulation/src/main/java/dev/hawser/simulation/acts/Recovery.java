@@ -7,6 +7,7 @@ import dev.hawser.TransactionOptions;
 import dev.hawser.checker.history.Fate;
 import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.gateway.lane.TimeRounds;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.model.MapSubject;
@@ -46,7 +47,7 @@ public final class Recovery {
         learnAllOutcomes(auditor);
 
         cluster.await(auditor.open(stage.shares()), Stage.RECOVERY_MICROS, "a new process opens all shares");
-        Job last = commitEverything(auditor, sharesAreMoving ? healedAtMicros + ANNOUNCED_MICROS : 0);
+        Job last = commitEverything(auditor, healedAtMicros + ANNOUNCED_MICROS, sharesAreMoving);
         audit.settle(auditor);
         viewEverything(auditor);
         for (SimulatedClient survivor : survivors) {
@@ -66,9 +67,9 @@ public final class Recovery {
 
     /**
      * Demands a commit at once. The open has shown that the gateway hears the shares' groups again, but not a group that a share was about
-     * to arrive in. So until the given time, one refusal for a silent group is right.
+     * to arrive in, nor that a leader reaches its keepers again. So until the given time, one refusal for either reason is right.
      */
-    private Job commitEverything(SimulatedClient auditor, long allHeardAtMicros) {
+    private Job commitEverything(SimulatedClient auditor, long allHeardAtMicros, boolean sharesAreMoving) {
         long dueMicros = stage.timeline().nowMicros() + Stage.RECOVERY_MICROS;
         Job job = audit.start(auditor, touchEverything(), TransactionOptions.DEFAULT);
         cluster.await(job.ended(), Stage.RECOVERY_MICROS, job + " commits");
@@ -80,7 +81,8 @@ public final class Recovery {
         long untilHeardMicros = allHeardAtMicros - stage.timeline().nowMicros();
         if (untilHeardMicros > 0
                 && job.outcome() instanceof Outcome.Refused<?> refused
-                && refused.reason() == RefusalReason.UNAVAILABLE) {
+                && refused.reason() == RefusalReason.UNAVAILABLE
+                && (sharesAreMoving || refused.message().equals(TimeRounds.NO_MAJORITY.text()))) {
             stage.timeline().runFor(untilHeardMicros);
             return audit.commit(auditor, touchEverything(), Stage.RECOVERY_MICROS);
         }
