@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,14 +137,17 @@ public final class Filling {
     private void createWithNotes(List<String> names, BiConsumer<String, ShareWriter> body) {
         for (List<String> batch : Batches.of(names)) {
             generations.createClosed(batch);
-            editNotes(batch, body);
+            editNotes(batch, body, tx -> {});
         }
     }
 
-    private void editNotes(List<String> names, BiConsumer<String, ShareWriter> body) {
+    private void editNotes(List<String> names, BiConsumer<String, ShareWriter> body, Consumer<RawTransaction> besides) {
         Batches.withNotes(hawser, names, shares -> {
             shares.forEach(generations::requireSame);
-            writes.submit(tx -> shares.forEach(share -> body.accept(share.name(), tx.writer(share.name()))));
+            writes.submit(tx -> {
+                shares.forEach(share -> body.accept(share.name(), tx.writer(share.name())));
+                besides.accept(tx);
+            });
             writes.awaitAll();
         });
     }
@@ -272,12 +276,25 @@ public final class Filling {
 
     /** Notes that the shares are whole, and leaves them closed. */
     public void hold() {
-        end(held());
+        editNotes(List.copyOf(ids.keySet()), (name, writer) -> end(name, writer, held()), tx -> {});
     }
 
-    /** Notes that the shares are whole, and opens them all at once. */
-    void finish() {
-        end(LoadNote.finished(begun.run()));
+    /**
+     * Notes that the shares are whole, and opens them all at once. A backup takes a share for open from its note on. So if the notes take
+     * several commits, the decider's comes last, and until then its {@link CommitNote} says that the rest are whole. Its notes must be open.
+     */
+    void finish(String decider) {
+        LoadNote finished = LoadNote.finished(begun.run());
+        List<String> names = Stream.concat(
+                        ids.keySet().stream().filter(name -> !name.equals(decider)), Stream.of(decider))
+                .toList();
+        for (List<String> batch : Batches.of(names)) {
+            editNotes(batch, (name, writer) -> end(name, writer, finished), tx -> {
+                if (!batch.contains(decider) && begun.equals(LoadNote.read(tx.writer(decider), idIn(decider)))) {
+                    CommitNote.finish(tx.writer(decider), begun);
+                }
+            });
+        }
         hawser.reopen(closed());
     }
 
@@ -293,13 +310,11 @@ public final class Filling {
                 .toList();
     }
 
-    private void end(LoadNote last) {
-        editNotes(List.copyOf(ids.keySet()), (name, writer) -> {
-            if (begun.equals(LoadNote.read(writer, idIn(name)))) {
-                last.write(writer, idIn(name));
-                CommitNote.remove(writer);
-            }
-        });
+    private void end(String name, ShareWriter writer, LoadNote last) {
+        if (begun.equals(LoadNote.read(writer, idIn(name)))) {
+            last.write(writer, idIn(name));
+            CommitNote.remove(writer);
+        }
     }
 
     private LoadNote held() {

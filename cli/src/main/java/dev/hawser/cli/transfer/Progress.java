@@ -104,13 +104,13 @@ final class Progress {
         return hasReachedApplications;
     }
 
-    /** Returns which of the closed shares must have the {@link CommitNote} before the shares in use change, or null if none must. */
+    /** Returns which of the closed shares has the {@link CommitNote}, or is to get it, or null if there are none. */
     @Nullable
     String chooseDecider(Collection<String> closed) {
-        if (hasReachedApplications || closed.isEmpty()) {
+        if (closed.isEmpty()) {
             return null;
         }
-        decider = Objects.requireNonNullElseGet(decider, () -> Collections.min(closed));
+        decider = Objects.requireNonNullElseGet(decider, () -> Collections.max(closed));
         return decider;
     }
 

@@ -43,6 +43,18 @@ public final class CommitNote {
         return end;
     }
 
+    /** Says that all shares are whole, also if the import has none in use. */
+    public static void finish(ShareWriter writer, LoadNote begun) {
+        await(writer, begun);
+        requireNotAbandoned(decide(writer, State.FINISHED));
+    }
+
+    private static void requireNotAbandoned(@Nullable State state) {
+        if (state == State.ABANDONED) {
+            throw new IllegalStateException("it has been given up, and its new shares are being discarded.");
+        }
+    }
+
     /** Repeats the decision to give up in another share, so that it outlasts the deletion of the first. */
     static void repeatAbandoned(ShareWriter writer, long filler) {
         new LoadNote(State.ABANDONED, 1, filler, Key.EMPTY).write(writer, ID);
@@ -51,9 +63,8 @@ public final class CommitNote {
     /** It goes when the share's own note says that the import has finished, which an abandoned one must not. */
     public static void remove(ShareWriter writer) {
         LoadNote note = LoadNote.read(writer, ID);
-        if (note != null && note.state() == State.ABANDONED) {
-            throw new IllegalStateException("it has been given up, and its new shares are being discarded.");
-        } else if (note != null) {
+        if (note != null) {
+            requireNotAbandoned(note.state());
             LoadNote.delete(writer, ID);
         }
     }

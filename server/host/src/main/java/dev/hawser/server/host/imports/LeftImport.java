@@ -1,17 +1,19 @@
 package dev.hawser.server.host.imports;
 
+import dev.hawser.Outcome;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.host.imports.LoadNote.State;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The closed shares that an import has left. Each step is safe while that import still runs, or while another process takes the same steps,
@@ -30,51 +32,56 @@ public record LeftImport(HawserClient hawser, long filler) {
         UNKNOWN
     }
 
+    /** What the shares' notes say. Those that have the {@link CommitNote} are changed last, so that it outlasts an interruption. */
+    private record Survey(Set<State> states, List<ClosedShare> noted, List<ClosedShare> others) {
+        boolean isWhole() {
+            return states.contains(State.FINISHED) && !states.contains(State.ABANDONED);
+        }
+    }
+
     /** Opens the shares if they are whole, and discards them if the import can be given up. */
     public Fate settle() {
         Fate fate = giveUpUnlessWhole();
         if (fate == Fate.WHOLE) {
             open();
         } else if (fate == Fate.GIVEN_UP) {
-            for (List<ClosedShare> batch : Batches.of(shares())) {
-                Batches.awaitAll(batch.stream()
-                        .map(closed -> hawser.deleteAsync(
-                                closed.share().name(), closed.share().id()))
-                        .toList());
-            }
+            Survey left = survey();
+            delete(left.others);
+            delete(left.noted);
         }
         return fate;
     }
 
     public boolean isWhole() {
-        Set<State> states = statesOfNotes(new ArrayList<>());
-        return states.contains(State.FINISHED) && !states.contains(State.ABANDONED);
+        return survey().isWhole();
     }
 
+    /** Throws if the notes cannot be written now. */
     public Fate giveUpUnlessWhole() {
-        List<String> awaiting = new ArrayList<>();
-        Set<State> states = statesOfNotes(awaiting);
-        if (states.contains(State.ABANDONED)) {
-            edit(names(), writer -> CommitNote.repeatAbandoned(writer, filler));
-            return Fate.GIVEN_UP;
-        } else if (states.contains(State.FINISHED)) {
-            return Fate.WHOLE;
-        } else if (awaiting.isEmpty()) {
-            return Fate.UNKNOWN;
+        Survey found = survey();
+        if (!found.isWhole() && !found.states.contains(State.ABANDONED) && !found.noted.isEmpty()) {
+            edit(found.noted, true, writer -> {
+                var unused = CommitNote.decide(writer, State.ABANDONED);
+            });
+            found = survey();
         }
-        edit(awaiting, writer -> {
-            var unused = CommitNote.decide(writer, State.ABANDONED);
-        });
-        return giveUpUnlessWhole();
+        if (found.states.contains(State.ABANDONED)) {
+            // This only helps if the share with the note is deleted first, and a full cluster must be able to do
+            // without it.
+            edit(found.others, false, writer -> CommitNote.repeatAbandoned(writer, filler));
+            return Fate.GIVEN_UP;
+        }
+        return found.isWhole() ? Fate.WHOLE : Fate.UNKNOWN;
     }
 
-    /** Opens all shares at once, and returns their number. They must be whole. */
+    /** Opens all shares at once, and returns their number. They must be whole. It throws if their notes cannot be written now. */
     public int open() {
-        List<ClosedShare> shares = shares();
-        // A backup goes by the notes.
-        edit(namesOf(shares), writer -> {
-            Map<String, LoadNote> notes = LoadNote.readAll(writer);
-            notes.forEach((id, note) -> {
+        Survey left = survey();
+        List<ClosedShare> shares =
+                Stream.concat(left.others.stream(), left.noted.stream()).toList();
+        // A backup and a later run go by the notes.
+        edit(shares, true, writer -> {
+            LoadNote.readAll(writer).forEach((id, note) -> {
                 if (note.isBeingFilled() && !CommitNote.isAt(id)) {
                     LoadNote.finished(note.run()).write(writer, id);
                 }
@@ -85,46 +92,58 @@ public record LeftImport(HawserClient hawser, long filler) {
         return shares.size();
     }
 
-    /** Also lists the shares whose note awaits the commit. */
-    private Set<State> statesOfNotes(List<String> awaiting) {
+    private Survey survey() {
+        List<ClosedShare> shares = shares();
         Set<State> states = new HashSet<>();
+        Set<String> noted = new HashSet<>();
         hawser.fillAs(filler);
         Batches.withNotes(
                 hawser,
-                names(),
+                namesOf(shares),
                 opened -> opened.forEach(share -> {
                     Map<String, LoadNote> notes = LoadNote.allIn(Batches.heldIn(hawser, share.name()));
                     State state = CommitNote.in(notes);
-                    if (state == State.UNFINISHED) {
-                        awaiting.add(share.name());
-                    } else if (state != null) {
+                    if (state != null) {
+                        noted.add(share.name());
                         states.add(state);
                     } else if (ClosedShare.isPinned(filler)) {
                         // The note goes as the import finishes, which a pinned one does only after its commit.
                         notes.values().forEach(note -> states.add(note.state()));
                     }
                 }));
-        return states;
+        Predicate<ClosedShare> isNoted = closed -> noted.contains(closed.share().name());
+        return new Survey(
+                states,
+                shares.stream().filter(isNoted).toList(),
+                shares.stream().filter(isNoted.negate()).toList());
     }
 
-    private void edit(List<String> names, Consumer<ShareWriter> body) {
-        hawser.fillAs(filler);
-        Batches.withNotes(
-                hawser,
-                names,
-                opened -> Batches.awaitAll(List.of(hawser.runAsync(
-                        OPTIONS,
-                        tx -> opened.forEach(share -> body.accept(((RawTransaction) tx).writer(share.name())))))));
+    private void edit(List<ClosedShare> shares, boolean mustCommit, Consumer<ShareWriter> body) {
+        Batches.withNotes(hawser, namesOf(shares), opened -> {
+            Outcome<?> outcome = Batches.awaitAll(List.of(hawser.runAsync(
+                            OPTIONS,
+                            tx -> opened.forEach(share -> body.accept(((RawTransaction) tx).writer(share.name()))))))
+                    .get(0);
+            if (mustCommit && !(outcome instanceof Outcome.Committed)) {
+                throw new IllegalStateException(
+                        "The import's notes cannot be written now, so its shares stay closed: " + outcome);
+            }
+        });
+    }
+
+    private void delete(List<ClosedShare> shares) {
+        for (List<ClosedShare> batch : Batches.of(shares)) {
+            Batches.awaitAll(batch.stream()
+                    .map(closed -> hawser.deleteAsync(
+                            closed.share().name(), closed.share().id()))
+                    .toList());
+        }
     }
 
     private List<ClosedShare> shares() {
         return hawser.closedShares().stream()
                 .filter(share -> ClosedShare.isSameFiller(share.filler(), filler))
                 .toList();
-    }
-
-    private List<String> names() {
-        return namesOf(shares());
     }
 
     private static List<String> namesOf(List<ClosedShare> shares) {

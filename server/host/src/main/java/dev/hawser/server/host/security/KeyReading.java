@@ -18,7 +18,7 @@ import java.util.Set;
  * a wall clock tells the age of a set that was saved before a start, so that age may end the set's use, but never revives a key.
  *
  * @param withdrawn the digests of the keys that earlier sets had and this one lacks, the latest last
- * @param at when it was read, which for a saved set is only what a wall clock says
+ * @param at when it was asked for, which for a saved set is only what a wall clock says
  * @param atLatest when it was read at the latest, whatever the wall clocks say
  */
 record KeyReading(KeySet keys, List<String> withdrawn, boolean isSaved, Instant at, Instant atLatest) {
@@ -29,10 +29,6 @@ record KeyReading(KeySet keys, List<String> withdrawn, boolean isSaved, Instant 
 
     /** Readers of a key set pass over members that they do not know. */
     private static final String WITHDRAWN = "withdrawn";
-
-    static KeyReading measured(KeySet keys, List<String> withdrawn, Instant at) {
-        return new KeyReading(keys, withdrawn, false, at, at);
-    }
 
     static List<String> withdrawnIn(String text) throws ParseException {
         return Objects.requireNonNullElse(
@@ -58,12 +54,14 @@ record KeyReading(KeySet keys, List<String> withdrawn, boolean isSaved, Instant 
     KeyReading orNewer(KeyReading offered, Instant oldestThatServes) {
         if (isNone() || offered.isMeasuredAfter(this)) {
             return offered.after(this);
-        } else if (isMeasuredAfter(offered) || !(isSaved || offered.isSaved)) {
+        } else if (isMeasuredAfter(offered)) {
             return after(offered);
         }
         boolean isOutdated = hasAnyOf(offered.withdrawn);
         if (isOutdated != offered.hasAnyOf(withdrawn)) {
             return isOutdated ? offered.after(this) : after(offered);
+        } else if (!isSaved && !offered.isSaved) {
+            return at.isAfter(offered.at) ? after(offered) : offered.after(this);
         }
         // Nothing proves either newer, so saved keys replace only those that no longer serve.
         boolean serves = !at.isBefore(oldestThatServes);

@@ -91,7 +91,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         try {
             if (isFile) {
                 source = () -> SavedText.decode(Files.readAllBytes(Path.of(location)));
-                take(source.read());
+                take();
             } else {
                 var fetched = new FetchedKeys(location, dataFolder, maySave);
                 source = fetched;
@@ -231,7 +231,7 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
 
     private synchronized void read() {
         try {
-            take(source.read());
+            take();
             failure = "";
             hasTimedOut = false;
         } catch (IOException failed) {
@@ -251,15 +251,18 @@ final class TokenKeys implements SharedKeys, AutoCloseable {
         }
     }
 
-    private void take(String text) throws IOException {
-        KeyReading read = KeyReading.measured(parse(text), List.of(), now());
-        latest.updateAndGet(read::after);
-        ownReadAt = read.at();
+    /** An answer may be as old as its question, as after a pause, and other gateways may have seen a withdrawal since. */
+    private void take() throws IOException {
+        Instant askedAt = now();
+        var read = new KeyReading(parse(source.read()), List.of(), false, askedAt, now());
+        latest.updateAndGet(own -> own.orNewer(read, now().minus(outage)));
+        ownReadAt = read.atLatest();
     }
 
     private KeyReading readingOf(String text, boolean isSaved, Instant at) throws IOException {
         try {
-            return new KeyReading(parse(text), KeyReading.withdrawnIn(text), isSaved, at, isSaved ? now() : at);
+            return new KeyReading(
+                    parse(text), KeyReading.withdrawnIn(text), isSaved, at, isSaved ? now() : at.plus(PATIENCE));
         } catch (ParseException wrong) {
             throw new IOException(wrong.getMessage(), wrong);
         }

@@ -51,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -428,6 +429,31 @@ class JwtAuthenticatorTest {
             while (!keys.needsFetch(unknown)) {
                 Thread.sleep(50);
             }
+        }
+    }
+
+    @Test
+    void anAnswerThatWasLongOnItsWayRevivesNoKeyThatAnotherGatewaySawGoMeanwhile() throws Exception {
+        ECKey next = newKey();
+        try (var provider = new StandInProvider(key.toPublicJWK(), next.toPublicJWK())) {
+            restartWith(provider.address());
+            assertThat(check(sign(claims(), key))).isInstanceOf(Identity.class);
+            SharedKeys shared = Objects.requireNonNull(authenticator.sharedKeys());
+            var newer = new SharedKeys.Fetched(provider.address().toString(), new JWKSet(next).toString(), 0, false);
+            var answers = new Semaphore(0);
+
+            provider.beforeEachAnswer(() -> {
+                if (answers.availablePermits() == 0) {
+                    shared.offer(newer);
+                } else {
+                    provider.limit("60");
+                }
+                answers.release();
+            });
+            answers.acquire(2);
+
+            assertThat(check(sign(claims(), key))).isEqualTo(Problem.Code.UNAUTHENTICATED);
+            assertThat(check(sign(claims(), next))).isInstanceOf(Identity.class);
         }
     }
 

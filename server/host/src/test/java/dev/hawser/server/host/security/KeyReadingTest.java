@@ -28,7 +28,7 @@ class KeyReadingTest {
             var random = new Random(seed);
             int current = 0;
             var gateways = new KeyReading[4];
-            Arrays.fill(gateways, KeyReading.measured(published.get(0), List.of(), START));
+            Arrays.fill(gateways, measured(published.get(0), START));
             List<Set<Key>> seenGoing = List.of(new HashSet<>(), new HashSet<>(), new HashSet<>(), new HashSet<>());
             for (int step = 1; step <= STEPS; step++) {
                 Instant now = START.plusSeconds(step * 10L);
@@ -38,8 +38,7 @@ class KeyReadingTest {
                 switch (random.nextInt(4)) {
                     case 0 -> current++;
                     case 1 -> {
-                        gateways[one] = KeyReading.measured(published.get(current), List.of(), now)
-                                .after(own);
+                        gateways[one] = measured(published.get(current), now).after(own);
                         seenGoing.get(one).addAll(own.keys().all());
                         seenGoing.get(one).removeAll(published.get(current).all());
                     }
@@ -60,6 +59,10 @@ class KeyReadingTest {
                         .noneMatch(seenGoing.get(one)::contains);
             }
         }
+    }
+
+    private static KeyReading measured(KeySet keys, Instant at) {
+        return new KeyReading(keys, List.of(), false, at, at);
     }
 
     /** Returns sets that add a key and withdraw the one before it, in turn. */

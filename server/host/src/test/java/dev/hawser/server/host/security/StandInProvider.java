@@ -16,12 +16,14 @@ final class StandInProvider implements AutoCloseable {
     private final Semaphore requests = new Semaphore(0);
     private volatile String published = "";
     private volatile String retryAfter = "";
+    private volatile Runnable onRequest = () -> {};
 
     StandInProvider(Object... keys) throws IOException {
         publish(keys);
         http.createContext("/", exchange -> {
             String set = published;
             requests.release();
+            onRequest.run();
             if (!retryAfter.isEmpty()) {
                 exchange.getResponseHeaders().add("Retry-After", retryAfter);
                 exchange.sendResponseHeaders(429, -1);
@@ -42,6 +44,11 @@ final class StandInProvider implements AutoCloseable {
     /** Takes keys that print as JSON. */
     void publish(Object... keys) {
         published = "{\"keys\":" + Arrays.toString(keys) + "}";
+    }
+
+    /** The action runs once an answer has been made, and before that is sent. */
+    void beforeEachAnswer(Runnable action) {
+        onRequest = action;
     }
 
     void limit(String retryAfter) {
