@@ -10,6 +10,6 @@ Reports: none. Harm: broken promise. State: fixed.
 
 **Fix.** Just before that commit the command [pins its new shares](../decisions/cli/closed-shares.md#pinning), and those never lapse.
 
-**Cost.** One more change of the directory for an import that has both kinds of shares, and a new message and command in version 12. An import that was killed just then [left its shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) at first. A command of 0.6.0 pins nothing, and nor does any before the upgrade has ended. Their shares can still lapse, and a second run then names them and demands `--again`.
+**Cost.** One more change of the directory for an import that has both kinds of shares, and a new message and command in version 12. An import that was killed just then [left its shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) at first. A command of 0.6.0 pins nothing. Its shares can still lapse, and a second run then names them and demands `--again`.
 
 **Test.** `ImporterTest.newSharesCannotLapseOnceApplicationsSeeTheRestOfTheirImport` and `theyGoIfTheCommitToTheSharesInUseIsRefused`, and the simulation's `ClosedSharesTest.pinnedSharesDoNotLapseAndNoImportCanMakeThoseOfARestoreLapse`.

@@ -12,3 +12,4 @@
 | `DiscardedInAFolderTest` | | It also runs with a source that was imported |
 | `WithdrawnKeyTest` | | Its provider and its plan are shared with a new test |
 | `ClosedSharesTest` | `aConsumerGetsAFinishedImportAsOneCommit` had lost its start from a half-filled share | That case is back as a test of its own, which is expected to fail |
+| `ImporterTest.theRestOfAnImportGoes…`, `KeyReadingTest` and `StandInProvider` | | The first follows the note to the last name. The others gain helpers |

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,21 @@ public final class Generations {
             if (byName.putIfAbsent(share.share().name(), share.share().generation()) == null) {
                 closed.put(share.share().name(), share);
             }
+        }
+    }
+
+    /**
+     * Has the shares created pinned, for a cluster that cannot pin them later. Its older gateways take only the number that the shares have,
+     * so those of an earlier run decide.
+     */
+    void pinFromTheStart(Collection<String> names, boolean isWanted) {
+        if (hawser.canCloseShares()) {
+            hawser.fillAs(names.stream()
+                    .map(this::closed)
+                    .filter(Objects::nonNull)
+                    .map(ClosedShare::filler)
+                    .findFirst()
+                    .orElse(isWanted ? ClosedShare.pinned(filler) : filler));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.hawser.server.host.security;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import dev.hawser.kernel.commit.Fingerprints;
+import java.security.Key;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,6 +61,10 @@ record KeyReading(KeySet keys, List<String> withdrawn, boolean isSaved, Instant 
         boolean isOutdated = hasAnyOf(offered.withdrawn);
         if (isOutdated != offered.hasAnyOf(withdrawn)) {
             return isOutdated ? offered.after(this) : after(offered);
+        } else if (isOutdated && isSaved && offered.isSaved) {
+            // The provider has gone back to a key, and nothing tells which of the two it has now.
+            KeySet undisputed = keys.without(key -> offered.withdrawn.contains(digestOf(key)));
+            return new KeyReading(undisputed, withdrawn, true, at, atLatest).inheriting(offered.withdrawn, at);
         } else if (!isSaved && !offered.isSaved) {
             return at.isAfter(offered.at) ? after(offered) : offered.after(this);
         }
@@ -97,10 +102,10 @@ record KeyReading(KeySet keys, List<String> withdrawn, boolean isSaved, Instant 
     }
 
     private List<String> digests() {
-        return keys.all().stream()
-                .map(key -> Base64URL.encode(Fingerprints.sha256().digest(key.getEncoded()))
-                        .toString())
-                .sorted()
-                .toList();
+        return keys.all().stream().map(KeyReading::digestOf).sorted().toList();
+    }
+
+    private static String digestOf(Key key) {
+        return Base64URL.encode(Fingerprints.sha256().digest(key.getEncoded())).toString();
     }
 }

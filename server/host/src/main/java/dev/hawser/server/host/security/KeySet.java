@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -64,6 +65,19 @@ record KeySet(String text, Set<Key> all, Function<JWSHeader, List<Key>> selector
             }
         }
         return new JWKSet(usable).toPublicJWKSet();
+    }
+
+    /** Takes a set in JSON. */
+    KeySet without(Predicate<Key> isUnwanted) {
+        try {
+            return parse(new JWKSet(usableKeysOf(text).getKeys().stream()
+                            .filter(key -> KeyConverter.toJavaKeys(List.of(key)).stream()
+                                    .noneMatch(isUnwanted))
+                            .toList())
+                    .toString());
+        } catch (ParseException | GeneralSecurityException impossible) {
+            throw new IllegalStateException("it has been parsed before", impossible);
+        }
     }
 
     /** Returns the keys that may have signed a token, whose algorithm is one of the {@link #ALGORITHMS}. */

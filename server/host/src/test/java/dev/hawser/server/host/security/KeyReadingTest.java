@@ -61,6 +61,24 @@ class KeyReadingTest {
         }
     }
 
+    @Test
+    void ofTwoSavedSetsThatEachHaveAKeyWhichTheOtherSawGoNeitherKeyCounts() throws Exception {
+        List<JWK> keys = new ArrayList<>();
+        while (keys.size() < 3) {
+            keys.add(new ECKeyGenerator(Curve.P_256).generate());
+        }
+        KeySet first = KeySet.parse(new JWKSet(List.of(keys.get(0), keys.get(1))).toString());
+        KeySet second = KeySet.parse(new JWKSet(List.of(keys.get(0), keys.get(2))).toString());
+        KeyReading rotated = measured(second, START).after(measured(first, START));
+        KeyReading rolledBack = measured(first, START).after(rotated);
+        var stale = new KeyReading(second, rotated.withdrawn(), true, START, START);
+        var newer = new KeyReading(first, rolledBack.withdrawn(), true, START, START);
+
+        assertThat(stale.orNewer(newer, START).keys().all())
+                .isEqualTo(KeySet.parse(new JWKSet(keys.get(0)).toString()).all());
+        assertThat(stale.orNewer(rolledBack, START).keys()).isEqualTo(first);
+    }
+
     private static KeyReading measured(KeySet keys, Instant at) {
         return new KeyReading(keys, List.of(), false, at, at);
     }
