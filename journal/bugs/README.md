@@ -280,6 +280,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import that is run again brings back what has been deleted](a-repeated-import-revives-entries.md) | none | wrong answer | fixed |
 | [A second, wider `restore --shares` leaves references dead or pointing at live shares](a-repeated-share-restore-leaves-references-wrong.md) | issue 78 | wrong answer | fixed |
 | [Just after a restart, a duplicate passes a unique index if one of its shares was moved into the group](a-restart-lets-a-duplicate-pass-a-unique-index.md) | none | wrong answer | fixed |
+| [After a restore of a moment at an import's end, `discard` deletes the rest of it](a-restore-amid-an-imports-end-opens-a-part.md) | none | wrong answer | fixed |
 | [A restore leaves out an application's consumer that is named like a backup's](a-restore-drops-a-consumer-for-its-name.md) | a-restore-drops-a-consumer-named-like-a-backup | wrong answer | fixed |
 | [A restore to a time of day goes by the clock of the backup's machine](a-restore-goes-by-the-backups-clock.md) | a review | wrong answer | fixed |
 | [A restore serves the torn commits that a recovery had closed](a-restore-serves-the-torn-commits-that-a-recovery-closed.md) | none | wrong answer | fixed |
@@ -353,6 +354,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An import splits a table at its commas, though it says `sep=;` or is a `.tsv`](an-import-splits-a-table-at-the-wrong-separator.md) | none | wrong answer | fixed |
 | [An import with a key's columns in another order fills other slots](an-import-swaps-the-parts-of-a-key.md) | 61 | wrong answer | fixed |
 | [An import stores a header as an entry, and so turns booleans and instants into text](an-import-takes-a-header-for-a-row.md) | none | wrong answer | fixed |
+| [An import's shares open with unfinished notes, and a second run revives moved entries](an-imports-shares-open-with-unfinished-notes.md) | none | wrong answer | fixed |
 | [An index misses an added field that is zero, false or empty](an-index-misses-an-added-field-at-zero.md) | none | wrong answer | open |
 | [A local index said that a container was nowhere if it could not read it](an-index-overlooks-unreadable-objects.md) | 61 | wrong answer | fixed |
 | [An interrupted import leaves a list with elements that do not exist](an-interrupted-import-corrupts-a-list.md) | none | wrong answer | fixed |
@@ -436,6 +438,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A further `revoke --all` lets revoked tokens in again](a-further-revoke-all-lets-revoked-tokens-in-again.md) | none | security | fixed |
 | [A huge token in a renewal ends a server](a-huge-token-fills-the-heap.md) | X9 | security | fixed |
 | [Bodies and callbacks saw the inheritable thread-locals of whoever had connected first](a-lent-thread-shows-its-starters-thread-locals.md) | none | security | fixed |
+| [A gateway that is paused during a fetch brings a withdrawn key back](a-paused-fetch-revives-a-withdrawn-key.md) | none | security | fixed |
 | [A reader keeps writers out by turns that prolong each other](a-reader-staggers-its-turns.md) | none | security | fixed |
 | [A token without rights learns the name of every share](a-refusal-names-the-share.md) | X17 | security | fixed |
 | [A replaced token key in PEM stays valid](a-replaced-key-in-pem-stays-valid.md) | X18 | security | fixed |
@@ -446,6 +449,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A revocation after a lift by a fast clock is not held while the directory is down](a-revocation-after-a-fast-clocks-lift-is-not-held.md) | issue 78 | security | fixed |
 | [During an upgrade, a revocation by email address exits with 0 while the user still commits](a-revocation-by-email-succeeds-while-old-gateways-serve-on.md) | issue 78 | security | fixed |
 | [With full disks, `revoke` says that the gateways will record it, and a restart loses it](a-revocation-on-full-disks-is-said-to-hold-and-is-lost.md) | none | security | fixed |
+| [After a rotation is rolled back, a gateway that was down accepts the withdrawn key](a-rolled-back-key-counts-at-a-gateway-that-was-down.md) | none | security | fixed |
 | [The history shows a share's readers a deleted share of that name](a-shares-readers-see-an-earlier-share-of-its-name.md) | a review of the documents' caveats | security | fixed |
 | [A token for several shares could fill the cluster](a-token-for-many-shares-fills-the-cluster.md) | none | security | fixed |
 | [A token that may write the 256 oldest shares can fill the cluster](a-token-for-the-oldest-shares-fills-the-cluster.md) | none | security | fixed |
@@ -800,6 +804,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [The 413 for a body over 4 MiB is empty](an-http-413-has-no-error-text.md) | 51 | broken promise | fixed |
 | [An HTTP fraction of 17 digits or more makes a `double` field unreadable](an-http-fraction-makes-a-double-field-unreadable.md) | none | broken promise | fixed |
 | [`import --overwrite` never finishes if it swaps two values of a unique index](an-import-cannot-swap-unique-values.md) | none | broken promise | fixed |
+| [An import that is killed after its commit during a rolling upgrade loses its new shares](an-import-killed-amid-an-upgrade-is-left-half.md) | none | broken promise | fixed |
 | [An import of over 4,096 small shares fails](an-import-of-many-shares-fails.md) | none | broken promise | fixed |
 | [A computed update overflows an 'integer' unnoticed](an-integer-add-overflows-unnoticed-in-typescript.md) | none | broken promise | fixed |
 | [After a reconnect, a client of 0.4.0 cannot write a leased entry](an-old-client-cannot-write-a-leased-entry-after-a-reconnect.md) | a tester | broken promise | fixed |
