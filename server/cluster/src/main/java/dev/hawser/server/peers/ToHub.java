@@ -111,6 +111,16 @@ public sealed interface ToHub extends Message {
     record TailStart(
             int group, @Fixed long copy, long index, @Fixed long era, long time) implements ToHub {}
 
+    /**
+     * Answers {@code AskPast} with the entries of the steps after an index, in the form of a feed's.
+     *
+     * @param shares those that it speaks for, as they have been in the group since that index
+     * @param time none of their entries up to that index is later
+     */
+    @Kind(23)
+    record Past(int group, @Fixed long request, List<Integer> shares, long afterIndex, long time, Slice entries)
+            implements ToHub {}
+
     /** Answers {@code AskCopy} for a share that has been deleted. */
     @Kind(20)
     record NoCopy(int group, int share) implements ToHub {}

@@ -34,6 +34,10 @@ public final class FormQuestions {
         }
     }
 
+    boolean areAbout(int share) {
+        return !waiting.isEmpty() && waiting.stream().anyMatch(sought -> sought.share() == share);
+    }
+
     /** Returns what a new frame must answer. The last one has left by then. */
     List<AskForms.Sought> forNextFrame() {
         if (isInFrame) {

@@ -59,8 +59,12 @@ final class FrameMaker {
         if (!hurried && !onBeat && joins.isEmpty()) {
             return null;
         }
-        Capture capture = Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy);
+        Capture capture =
+                Capture.of(open.shares(), open.groups(), view, movedCopies::needsFreshCopy, this::hasFormsToCheck);
         if (capture == null) {
+            for (OpenShare share : open.shares()) {
+                share.tap().noteWaitingView(view);
+            }
             return null;
         }
         boolean joined = !joins.isEmpty() && joins.admit(capture, probes.namedPoll());
@@ -83,6 +87,11 @@ final class FrameMaker {
             questions.forNextFrame().forEach(sought -> addAnswer(frame, capture, sought));
         }
         return joined || hurried || isWorthSending(frame) ? frame : null;
+    }
+
+    private boolean hasFormsToCheck(OpenShare share) {
+        return (filterOf != null && filterOf.apply(share.entry().name()).ranges.hasForms())
+                || (questions != null && questions.areAbout(share.id()));
     }
 
     /** A share that the frame does not change may have changed before it was narrowed, or in entries that the process had from elsewhere. */

@@ -85,9 +85,10 @@ public final class SessionShares {
     /** A shortcut has the main session to fall back on, so it is told of anything that could make a turn wait. */
     public List<Integer> unavailable() {
         if (!watches) {
-            return open.idsOf(share -> share.tap().tailWindow() == null
-                    || share.tap().progress().isFeedStalled()
-                    || routes.seemsLeaderless(share.group()));
+            return open.idsOf(share ->
+                    (share.needsObjects() ? share.tap().window() : share.tap().tailWindow()) == null
+                            || share.tap().progress().isFeedStalled()
+                            || routes.seemsLeaderless(share.group()));
         }
         if (open.unreachableGroup() == null && aside.unreachableGroup() == null) {
             return List.of();

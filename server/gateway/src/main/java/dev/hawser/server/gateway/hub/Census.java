@@ -38,7 +38,7 @@ record Census(
                 applications += share.tap().isHeldByApplications() ? bytes : 0;
                 idle += share.tap().isHeld() ? 0 : bytes;
                 arriving += share.earlyBytes();
-                tailSizes[count++] = share.entryBytes();
+                tailSizes[count++] = share.entryBytes() + share.bridgeBytes();
             }
         }
         return new Census(bases, applications, idle, arriving, tailSizes, closed);

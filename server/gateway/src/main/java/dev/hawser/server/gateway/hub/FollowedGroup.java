@@ -50,8 +50,14 @@ final class FollowedGroup {
      * @param isShortOfMemory whether copies that nobody uses, and deletes, are dropped at once
      * @param hasTooManyIdle whether those copies are dropped at once in any case
      * @param closedInAllGroups no view can pass a group that lags, and none may lie below a base. So nothing later is folded ahead
+     * @param mayAskForPast whether all replicas know that request
      */
-    record Sweep(int limitBytes, boolean isShortOfMemory, boolean hasTooManyIdle, long closedInAllGroups) {}
+    record Sweep(
+            int limitBytes,
+            boolean isShortOfMemory,
+            boolean hasTooManyIdle,
+            long closedInAllGroups,
+            boolean mayAskForPast) {}
 
     /** What a followed group needs of its hub. */
     interface Owner {
@@ -85,6 +91,7 @@ final class FollowedGroup {
     private final FeedCursor cursor;
     private final Copier copier;
     private final TailPolicy policy;
+    private final Bridges bridges;
     private final Owner owner;
     private final Map<Integer, HeldShare> shares = new LinkedHashMap<>();
 
@@ -122,6 +129,7 @@ final class FollowedGroup {
         this.loop = loop;
         this.copier = new Copier(loop, copies, source, room, this::onLoaded, this::onNoRoom);
         this.policy = new TailPolicy(settings, silence.tickMicros());
+        this.bridges = new Bridges(settings, silence.tickMicros(), loop, source, policy);
         this.steps = new RecentSteps(policy.recentStepsBytes());
     }
 
@@ -323,6 +331,10 @@ final class FollowedGroup {
                     isInOrder = feed.seals().isEmpty() && areInLogOrder(feed.entries());
                 }
                 var entry = new Slice(bytes, start, in.position() - start);
+                Bridge bridge = share.bridge();
+                if (bridge != null) {
+                    bridge.take(entry);
+                }
                 if (!isInOrder || time > feed.closed().ofShare(id) || !share.tryAppend(feed.index(), time, entry)) {
                     share.take(FedEntry.read(feed.index(), entry, entry.reader()));
                 }
@@ -371,6 +383,10 @@ final class FollowedGroup {
             share.loaded(new ShareObjects(), new TreeMap<>(Map.of(KeyRange.ALL.from(), start.index())), start.time());
             onLoaded(share);
         }
+    }
+
+    void take(ToHub.Past page) {
+        bridges.take(page, closed);
     }
 
     void take(ToHub.Missed missed) {
@@ -432,6 +448,7 @@ final class FollowedGroup {
         if (!settling.isEmpty()) {
             settling.removeIf(share -> share.isDiscarded() || goLive(share));
         }
+        bridges.close(closed);
         progress.close(closed);
     }
 
@@ -498,11 +515,15 @@ final class FollowedGroup {
         ticks++;
         policy.tick(closed.lowest());
         steps.dropThrough(isInUse() ? policy.foldAheadThrough() : Long.MAX_VALUE);
+        bridges.tick(sweep.limitBytes(), sweep.isShortOfMemory());
         if (!isInUse()) {
             return;
         }
         if (cursor.isStarted()) {
             source.tick();
+            if (sweep.mayAskForPast() && !sweep.isShortOfMemory()) {
+                bridges.beginFor(shares.values(), progress.fed(), closed);
+            }
         }
         cursor.tick();
         progress.setFeedStalled(cursor.isStalled());

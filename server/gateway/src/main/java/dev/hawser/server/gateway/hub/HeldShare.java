@@ -66,6 +66,7 @@ final class HeldShare {
     private long baseTime;
     private long tailAfter;
     private @Nullable Base base;
+    private @Nullable Bridge bridge;
     private boolean hasAppended;
     private boolean resuming;
     private volatile boolean discarded;
@@ -110,6 +111,38 @@ final class HeldShare {
         return chain;
     }
 
+    /** Returns what takes its entries too, or null. */
+    @Nullable
+    Bridge bridge() {
+        return bridge;
+    }
+
+    /** Tells whether its copy has yet to come, and no bridge has been tried that would reach back to the view. */
+    boolean needsBridgeFrom(long view) {
+        return view != ShareTap.NO_VIEW
+                && base == null
+                && !discarded
+                && !tap.isDeleted()
+                && !isTailOnly()
+                && (bridge == null || view < bridge.wantedAfter());
+    }
+
+    Bridge newBridge(long wantedAfter) {
+        endBridge();
+        bridge = new Bridge(tap, wantedAfter);
+        return bridge;
+    }
+
+    void endBridge() {
+        if (bridge != null) {
+            bridge.end();
+        }
+    }
+
+    long bridgeBytes() {
+        return bridge == null ? 0 : bridge.bytes();
+    }
+
     /** Returns what it needs from the leader to become live. */
     Extent wanted() {
         if (resuming) {
@@ -152,6 +185,7 @@ final class HeldShare {
                     tap.share());
             add(unclosed.remove());
         }
+        endBridge();
         tap = successor;
         copyIndex = 0;
         resuming = true;
@@ -325,6 +359,7 @@ final class HeldShare {
 
     void discard() {
         discarded = true;
+        endBridge();
         turnover.advanceTo(Long.MAX_VALUE);
         tap.publish(null);
     }

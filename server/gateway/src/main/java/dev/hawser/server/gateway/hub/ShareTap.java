@@ -3,6 +3,7 @@ package dev.hawser.server.gateway.hub;
 import static dev.hawser.kernel.runtime.Invariants.invariant;
 
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShareTap {
     private static final AtomicReferenceFieldUpdater<ShareTap, @Nullable ShareWindow> WINDOW =
             AtomicReferenceFieldUpdater.newUpdater(ShareTap.class, ShareWindow.class, "window");
+
+    static final long NO_VIEW = Long.MAX_VALUE;
 
     private static final int NO_OBJECTS = -1;
 
@@ -34,6 +37,11 @@ public final class ShareTap {
     private volatile @Nullable GroupProgress source;
 
     private volatile @Nullable ShareWindow window;
+    private volatile @Nullable ShareWindow bridge;
+
+    /** The oldest view that has waited for the copy since the hub last looked. */
+    private final AtomicLong waitingView = new AtomicLong(NO_VIEW);
+
     private volatile long deletedAt = GroupProgress.UNKNOWN;
     private volatile boolean lacksRoom;
     private volatile long slowDownloadAt = Long.MIN_VALUE;
@@ -132,6 +140,34 @@ public final class ShareTap {
     /** Does the same for a caller that will read only the tail. */
     public @Nullable ShareWindow tailWindow() {
         return window;
+    }
+
+    /**
+     * Returns a window for a process that has the share at the view, or null. It is as complete as {@link #window}, but if its tail reaches
+     * back to the view, it may be a {@link Bridge}'s, whose base means nothing.
+     */
+    public @Nullable ShareWindow windowFrom(long view) {
+        ShareWindow own = window();
+        if (own != null && Math.max(own.tailAfter(), own.horizon()) <= view) {
+            return own;
+        }
+        ShareWindow early = bridge;
+        return early != null && early.tailAfter() <= view ? early : own;
+    }
+
+    /** Asks for a {@link Bridge} that reaches back to the view, if the share lacks its copy. */
+    public void noteWaitingView(long view) {
+        if (window() == null) {
+            waitingView.accumulateAndGet(view, Math::min);
+        }
+    }
+
+    long takeWaitingView() {
+        return waitingView.get() == NO_VIEW ? NO_VIEW : waitingView.getAndSet(NO_VIEW);
+    }
+
+    void publishBridge(@Nullable ShareWindow next) {
+        bridge = next;
     }
 
     boolean needsObjects() {

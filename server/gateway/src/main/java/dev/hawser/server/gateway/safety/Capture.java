@@ -50,15 +50,27 @@ public final class Capture {
      * Captures the shares of which a process has a copy at the view, or returns null if the hub lacks one.
      *
      * @param needsFreshCopy picks the shares whose copies must be replaced, among these and those that join
+     * @param needsBase picks other shares for which entries alone will not do
      */
     public static @Nullable Capture of(
-            OpenShare[] open, GroupProgress[] groups, long view, Predicate<OpenShare> needsFreshCopy) {
-        return of(open, groups, view, needsFreshCopy, ShareTap::window);
+            OpenShare[] open,
+            GroupProgress[] groups,
+            long view,
+            Predicate<OpenShare> needsFreshCopy,
+            Predicate<OpenShare> needsBase) {
+        return by(
+                open,
+                groups,
+                view,
+                needsFreshCopy,
+                share -> needsFreshCopy.test(share) || needsBase.test(share)
+                        ? share.tap().window()
+                        : share.tap().windowFrom(view));
     }
 
     /** Captures only the shares' entries after the view, or returns null if a tail does not reach back so far. */
     public static @Nullable Capture ofTails(OpenShare[] open, GroupProgress[] groups, long view) {
-        return of(open, groups, view, share -> false, tap -> tailAfter(tap, view));
+        return by(open, groups, view, share -> false, share -> tailAfter(share.tap(), view));
     }
 
     /** Returns a window whose tail has all the share's entries after the time, or null. */
@@ -68,16 +80,16 @@ public final class Capture {
     }
 
     /** Captures each share by the window that the function gives, which it calls once for each. */
-    private static @Nullable Capture of(
+    private static @Nullable Capture by(
             OpenShare[] open,
             GroupProgress[] groups,
             long view,
             Predicate<OpenShare> needsFreshCopy,
-            Function<ShareTap, @Nullable ShareWindow> windows) {
+            Function<OpenShare, @Nullable ShareWindow> windows) {
         // The closed time must be read before the windows, for them to be complete up to it.
         var capture = new Capture(view, closedTimeOf(open, groups), needsFreshCopy);
         for (OpenShare share : open) {
-            ShareWindow window = windows.apply(share.tap());
+            ShareWindow window = windows.apply(share);
             if (window == null) {
                 return null;
             }

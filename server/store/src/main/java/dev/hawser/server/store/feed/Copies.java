@@ -140,6 +140,13 @@ public final class Copies {
         return place.move() == ask.move() && place.stage() == Moves.Stage.HERE && !state.hasEnded(ask.share());
     }
 
+    public void onAsk(int server, ToGroup.AskPast ask) {
+        long index = ask.fed().index();
+        if (index <= state.index() && state.eras().at(index) == ask.fed().era()) {
+            context.sendToHub(server, PastPages.answer(context.group(), ask, state, tail, chunkBytes()));
+        }
+    }
+
     /** Takes a request from the leader of a move's target. */
     public void onAsk(int server, ToGroup.AskPiece ask) {
         if (state.moves().isSealedForAnother(ask.share(), ask.move(), ask.target())) {

@@ -87,6 +87,13 @@ public final class FeedTail {
                 : null;
     }
 
+    /** Returns the step that leads to the index, or null if it is not kept. */
+    @Nullable
+    FeedStep endingAt(long index) {
+        int place = placeAfter(index) - 1;
+        return place >= first && at(place).step().index() == index ? at(place).step() : null;
+    }
+
     /** Returns one share's entries in the steps between two indexes, or null if those are no longer kept or the entries are too many. */
     @Nullable
     Slice entriesOf(int share, long afterIndex, long throughIndex) {

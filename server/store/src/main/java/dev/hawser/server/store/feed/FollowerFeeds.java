@@ -37,6 +37,7 @@ public final class FollowerFeeds {
     public static boolean takes(ToGroup message) {
         return message instanceof ToGroup.Follow
                 || message instanceof ToGroup.AskCopy
+                || message instanceof ToGroup.AskPast
                 || message instanceof ToGroup.FedBy
                 || message instanceof ToGroup.Want
                 || message instanceof ToGroup.PassOn
@@ -47,6 +48,8 @@ public final class FollowerFeeds {
         if (message instanceof ToGroup.Follow follow) {
             feeds.onFollow(server, follow, 0);
         } else if (message instanceof ToGroup.AskCopy ask) {
+            copies.onAsk(server, ask);
+        } else if (message instanceof ToGroup.AskPast ask) {
             copies.onAsk(server, ask);
         } else if (message instanceof ToGroup.FedBy fedBy
                 && fedBy.source() != context.courier().self()) {
