@@ -15,7 +15,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader has two gateways to choose from, and the one that it is not with would take for ever to copy its shares. */
 class ReaderOfLargeSharesTest {
@@ -40,6 +39,8 @@ class ReaderOfLargeSharesTest {
         story.passMillis(3_000);
         SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
         holdBackCopiesButFor(present);
+        // As when the stores no longer have the entries since its view.
+        Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHub.Past);
 
         present.process().pause(Micros.ofMillis(stallMillis));
         story.passMillis(stallMillis + 1_500);
@@ -49,9 +50,6 @@ class ReaderOfLargeSharesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "journal/bugs/a-reader-of-all-shares-stands-still.md",
-            withExceptions = AssertionError.class)
     void itsViewGoesOnWhileTheNextGatewayCopiesWhatItHasAlready() {
         story.passMillis(65_000);
         var reader = new Writer(story, story.shares, gateways.subList(0, 2));
