@@ -201,6 +201,7 @@ Frames, sessions and choosing a gateway.
 | [ranges](decisions/gateway/ranges.md) | How is a range of a share opened? | current |
 | [commit-path](decisions/gateway/commit-path.md) | Should a commit go through its gateway, or straight to the leaders? | current |
 | [one-log-lane](decisions/gateway/one-log-lane.md) | What does a gateway spend on an attempt? | current |
+| [bridges](decisions/gateway/bridges.md) | How does a view go on while its new gateway copies the shares? | current |
 | [fast-copies](decisions/gateway/fast-copies.md) | How fast does a busy replica give out copies? | current |
 | [copies](decisions/gateway/copies.md) | Does a gateway need whole copies, and how far is it from its roofline? | current |
 | [what-a-lane-pays-for](decisions/gateway/what-a-lane-pays-for.md) | What do frames and wake-ups cost on real machines, and do gateways cause the stalls? | current |

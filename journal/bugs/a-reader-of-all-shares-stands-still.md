@@ -23,10 +23,12 @@ A third had one of 42 s. Reading the code showed three more ways there, and all 
 
 While shares waited for their copies, their entries also kept whole pieces of the feed alive, which nothing counted. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies. Such an entry is now copied out of its feed, and counts with its objects.
 
-**Cost.** Such a process leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60.
+A fourth run showed the same wait for ordinary processes. About 200 of them, with 5 or 17 shares of 2 MB, left a frozen gateway within a second, and their views then stood for up to 5.4 s while its two neighbours copied some 20 shares each. So a gateway now [bridges](../decisions/gateway/bridges.md) that time: it fetches the entries since a waiting view from a replica's feed, and makes frames of those until its copy has come. With 165 MB on a starved machine, the view of a reader whose gateway was killed stood for 0.9 s, and for OLDTIME before.
 
-**What is left.** If its gateway is really lost, the view still stands until the next has copied everything. The cure is to [serve the process from the feed's tail](../decisions/gateway/fast-copies.md#options) meanwhile, which has not been tried.
+**Cost.** A process that is dear to move leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60. For bridges, a replica reads the last seconds of its feed again, at most once in a tick for each gateway, and only while views wait for copies. Version 12 has two more messages between servers. The port has not been run with bridges.
 
-**For users.** If a process with several hundred MB of shares loses its gateway for good, and the next gateway lacks those shares, its view stands still until that has copied them, which took 4 s for 165 MB on a starved machine. For 700 MB under full load it took 37 to 94 s before copies were made faster, and has not been timed since.
+**What is left.** The view still waits for the copy if the frame needs the objects, or the entries are not to be had. The first is so for a range between keys that have a form, such as records, as the gateway checks the share's other keys with each frame. The second is so if the view is over 10 s old or older than the replica's feed, if the share has just moved or its last move was called off, and if the gateway is short of memory.
 
-**Test.** `ReaderOfLargeSharesTest.itsViewGoesOnWhileTheNextGatewayCopiesWhatItHasAlready` is expected to fail. For what is mended, the rest of that class, `CountedHeapTest`, `CopiesTest`, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and their twins in `routes.test.ts`.
+**For users.** If a process loses its gateway and the next one lacks its shares, its view may stand still until that has copied them, which takes seconds for some hundred MB. That happens only if it has opened a range between keys that are records, or has been away for over 10 s, or one of its shares has just moved or had its last move called off, or the servers are short of memory.
+
+**Test.** `ReaderOfLargeSharesTest.soDoesThatOfAReaderOfARangeBetweenRecords` is expected to fail. For what is mended, the rest of that class, `BridgedViewsTest`, which fails without bridges, `CountedHeapTest`, `CopiesTest`, `DearToMoveTest`, `ConnectionTest.aProcessThatIsDearToMoveWaitsOutAShortSilenceButNotAFrozenGateway`, and their twins in `routes.test.ts`.

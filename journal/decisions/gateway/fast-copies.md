@@ -13,7 +13,7 @@ Only the last was built.
 | Option | Why not, or why |
 |---|---|
 | A spare gateway that always holds the reader's shares | It would end the stall. But each such process would cost a second feed of all shares, 0.3 cores and 2 GB, all the time |
-| Serve a returning process from the feed's tail, as a shortcut is, while the copies come | It would end the stall at no standing cost, and is the design to build next. The hub would have to start a feed in the past, and go from a tail to a base without a gap. That is too much in the rules for views just before a release |
+| Serve a returning process from the feed's tail, as a shortcut is, while the copies come | It ends the stall at no standing cost. It was too much in the rules for views just before a release, and [was built later](bridges.md) |
 | A higher fixed rate | At 128 MB a second, the chunks of twenty hubs would queue ahead of the votes on a link of 1 Gbit/s |
 | **A window of 1 MB for all of a replica's copies** | The next request acknowledges a chunk, so the rate follows the time and bandwidth that are left. A chunk lapses after 32 ms, which keeps the old rate as the least |
 

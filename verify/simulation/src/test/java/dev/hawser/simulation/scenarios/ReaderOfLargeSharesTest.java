@@ -2,11 +2,13 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.Range;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.server.gateway.GatewaySettings;
 import dev.hawser.server.gateway.affinity.AffinitySettings;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A reader has two gateways to choose from, and the one that it is not with would take for ever to copy its shares. */
 class ReaderOfLargeSharesTest {
@@ -52,7 +55,23 @@ class ReaderOfLargeSharesTest {
     @Test
     void itsViewGoesOnWhileTheNextGatewayCopiesWhatItHasAlready() {
         story.passMillis(65_000);
-        var reader = new Writer(story, story.shares, gateways.subList(0, 2));
+        loseGatewayOf(new Writer(story, story.shares, gateways.subList(0, 2)).client);
+    }
+
+    record Bay(int block, int row) {}
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-reader-of-all-shares-stands-still.md",
+            withExceptions = AssertionError.class)
+    void soDoesThatOfAReaderOfARangeBetweenRecords() {
+        story.passMillis(65_000);
+        SimulatedClient client = story.cluster.newClient(20, gateways.subList(0, 2));
+        story.await(client.open("share0", List.of(Range.of("places", new Bay(1, 0), new Bay(2, 0)))));
+        loseGatewayOf(client);
+    }
+
+    private void loseGatewayOf(SimulatedClient reader) {
         story.passMillis(3_000);
         SimulatedServer present = sessionsAt(gateways.get(0)) > 0 ? gateways.get(0) : gateways.get(1);
         holdBackCopiesButFor(present);
@@ -60,7 +79,7 @@ class ReaderOfLargeSharesTest {
         present.kill();
         story.passMillis(5_000);
 
-        assertThat(reader.client.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
+        assertThat(reader.hawser().snapshot().age()).isLessThan(Duration.ofSeconds(1));
     }
 
     private void holdBackCopiesButFor(SimulatedServer gateway) {
