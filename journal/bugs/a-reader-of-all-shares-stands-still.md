@@ -23,7 +23,7 @@ A third had one of 42 s. Reading the code showed three more ways there, and all 
 
 While shares waited for their copies, their entries also kept whole pieces of the feed alive, which nothing counted. That gateway's heap of 3 GB held 2.3 after a collection, and about 1.9 once it had all copies. Such an entry is now copied out of its feed, and counts with its objects.
 
-A fourth run showed the same wait for ordinary processes. About 200 of them, with 5 or 17 shares of 2 MB, left a frozen gateway within a second, and their views then stood for up to 5.4 s while its two neighbours copied some 20 shares each. So a gateway now [bridges](../decisions/gateway/bridges.md) that time: it fetches the entries since a waiting view from a replica's feed, and makes frames of those until its copy has come. With 165 MB on a starved machine, the view of a reader whose gateway was killed stood for 0.9 s, and for OLDTIME before.
+A fourth run showed the same wait for ordinary processes. About 200 of them, with 5 or 17 shares of 2 MB, left a frozen gateway within a second, and their views then stood for up to 5.4 s while its two neighbours copied some 20 shares each. So a gateway now [bridges](../decisions/gateway/bridges.md) that time: it fetches the entries since a waiting view from a replica's feed, and makes frames of those until its copy has come. With 165 MB on a starved machine, the view of a reader whose gateway froze stood for 1.1 s, against 3.9 s before.
 
 **Cost.** A process that is dear to move leaves a frozen gateway 0.6 s later. A reader that stays displaces some of its gateway's other processes, and in [a model](../decisions/gateway/what-a-lane-pays-for.md#what-was-not) the median gateway then held 70 shares, not under 60. For bridges, a replica reads the last seconds of its feed again, at most once in a tick for each gateway, and only while views wait for copies. Version 12 has two more messages between servers. The port has not been run with bridges.
 

@@ -28,8 +28,13 @@ A frame takes the copy's own tail if that reaches back to the view, and else the
 
 ## Measured
 
-[`MoveTime.java`](fast-copies/MoveTime.java) kills the gateway of a reader of 400 shares, of 165 MB in all, while another process moves amounts between them. All seven processes shared four busy cores. It is one run of each.
+[`MoveTime.java`](fast-copies/MoveTime.java) kills or freezes the gateway of a reader of 400 shares, of 165 MB in all, while another process moves amounts between them. All seven processes shared four busy cores. It is one run of each.
 
-MEASURED
+| Longest stand of the view, s | Killed | Frozen |
+|---|---|---|
+| Before | 1.96 | 3.85 |
+| With bridges | 0.80 | 1.05 |
 
-The simulation has a new fault, `ColdGateways`, in a quarter of its spells of faults. SWEEP With the pages' entries left out, the checker fails the second seed of `BridgedViewsTest`.
+The amounts added up in every snapshot, and none went back.
+
+The simulation has a new fault, `ColdGateways`, in a quarter of its spells of faults. Of 340 new seeds, 100 of them harsh, none failed. A counter in a patched build showed that in 27 of them a bridge gave entries for a view while the copy was missing, in 10 after it had come, and in 2 for a share that had moved. In 42 the pages had entries, and in 47 there was a second page. With the pages' entries left out, the checker fails the second seed of `BridgedViewsTest`.
