@@ -2,11 +2,15 @@ package dev.hawser.simulation.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.hawser.checker.history.ListId;
 import dev.hawser.kernel.runtime.Micros;
+import dev.hawser.server.admin.Json;
+import dev.hawser.server.admin.Order;
 import dev.hawser.server.peers.ToHub;
 import dev.hawser.simulation.acts.Recovery;
 import dev.hawser.simulation.acts.Stage;
 import dev.hawser.simulation.cluster.Shape;
+import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.cluster.SimulatedCluster;
 import dev.hawser.simulation.cluster.SimulatedServer;
 import dev.hawser.simulation.cluster.Wiretap;
@@ -18,6 +22,7 @@ import dev.hawser.simulation.world.Timeline;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -70,5 +75,38 @@ class BridgedViewsTest {
         new Recovery(stage).play(crowd.clients());
         assertThat(stage.audit().judge().committed()).isPositive();
         assertThat(age).isLessThan(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aViewFromBeforeAMoveGetsTheOldGroupsCommitsToo() {
+        var story = new Scenario(Shapes.withGatewaysApart(Shape.plain(3, 3, 2), 2));
+        List<SimulatedServer> gateways = story.cluster.gateways().stream()
+                .filter(server -> !server.member().store())
+                .toList();
+        SimulatedServer cold = gateways.get(1);
+        cold.kill();
+        SimulatedClient writer = story.connect();
+        SimulatedClient watcher = story.connect();
+        story.cluster
+                .network()
+                .sever(
+                        watcher.name()::equals,
+                        host -> SimulatedServer.isServer(host) && !host.equals(cold.host()),
+                        Direction.BOTH_WAYS);
+        List<ListId> lists = story.newLists(story.shares);
+        story.append(writer, lists);
+        story.await(writer.hawser().adminAsync("move", Json.write(Order.forMove("share0", 2))));
+        story.passMillis(1_500);
+        story.append(writer, lists);
+
+        Runnable sendCopies = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
+        List<Runnable> pages = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToHub.Past);
+        cold.start();
+        story.passMillis(4_000);
+        sendCopies.run();
+        story.passMillis(3_000);
+
+        assertThat(pages).isNotEmpty();
+        assertThat(lists.stream().map(list -> story.length(watcher, list))).containsOnly(2);
     }
 }

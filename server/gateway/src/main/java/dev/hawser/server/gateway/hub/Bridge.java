@@ -105,7 +105,7 @@ final class Bridge {
     }
 
     long bytes() {
-        return tail.byteCount() + (gathered == null ? 0 : gathered.size());
+        return (long) tail.byteCount() + (gathered == null ? 0 : gathered.size());
     }
 
     boolean hasEnded() {
