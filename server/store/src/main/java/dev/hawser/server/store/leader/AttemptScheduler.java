@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Takes attempts from gateways to the log and their votes back, giving way to older turns and waiting out marks. */
@@ -315,6 +316,12 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     private void admit(Request request) {
+        admit(request, null);
+    }
+
+    /** A rider comes with the haste that puts it right behind its holder. */
+    private void admit(Request request, @Nullable Haste asRider) {
+        request.mayRide = false;
         // Parts are repeated when the group is slow, so logging one again would add to what made it slow.
         Vote earlier = state.voteOn(request.id);
         if (earlier != null) {
@@ -342,18 +349,37 @@ final class AttemptScheduler implements Bundles.Host {
             waiting.add(request);
             return;
         }
+        List<Request> riders = List.of();
         if (request.onLoss != null || request.hasTurn() || turns.concern(request.attempt)) {
-            if (turnedAway(request, command.leavesMarks())) {
+            if (turnedAway(request, command.leavesMarks(), asRider != null)) {
                 return;
             }
+            riders = request.hasTurn() && !command.leavesMarks() ? takeRidersOf(request) : riders;
             request.isHot = hotKeys.areWrittenBy(request.attempt, context.nowMicros());
             turns.spend(request.id.id(), request.turnRequest);
         }
         context.trace().enter(request.id.id(), Trace.Stage.LEADER_BATCH);
         batcher.orderAfter(request.after, command);
-        Haste haste = request.hasTurn() ? Haste.PASS : Haste.PACED;
+        Haste haste = asRider != null ? asRider : request.ownHaste();
+        Haste ofRiders = riders.isEmpty() ? null : batcher.behind(haste);
         request.admitted = turns.onAdmitted(command);
-        batcher.log(command, request.isHot ? Haste.OVERTAKE : haste, request);
+        batcher.log(command, haste, request);
+        for (Request rider : riders) {
+            admit(rider, ofRiders);
+        }
+    }
+
+    /** Takes the attempts that {@linkplain Turns#mayRideBehind may ride} from those that wait, in the order in which they came. */
+    private List<Request> takeRidersOf(Request holder) {
+        if (waiting.isEmpty()) {
+            return List.of();
+        }
+        Map<Boolean, List<Request>> byRiding = waiting.stream()
+                .collect(Collectors.partitioningBy(
+                        request -> request.mayRide && turns.mayRideBehind(holder.id.id(), request.attempt),
+                        Collectors.toCollection(ArrayList::new)));
+        waiting = Objects.requireNonNull(byRiding.get(false));
+        return Objects.requireNonNull(byRiding.get(true));
     }
 
     private boolean waitsForMove(Request request) {
@@ -376,7 +402,7 @@ final class AttemptScheduler implements Bundles.Host {
     }
 
     /** Deals with an attempt on a contended share that should not enter the log now. */
-    private boolean turnedAway(Request request, boolean leavesMarks) {
+    private boolean turnedAway(Request request, boolean leavesMarks, boolean rides) {
         Vote.No stale = voter.unloggedNo(request.attempt);
         if (stale != null) {
             answer(request, stale);
@@ -386,12 +412,13 @@ final class AttemptScheduler implements Bundles.Host {
             }
             return true;
         }
-        Obstacle olderTurn = turns.holdOff(request.attempt, leavesMarks);
+        Obstacle olderTurn = rides && !leavesMarks ? turns.holdOffRider(request.attempt) : turns.holdOff(request.attempt, leavesMarks);
         if (olderTurn == null) {
             return false;
         }
         if (olderTurn.passing() && mayWait(request)) {
             request.givesWay = true;
+            request.mayRide = !leavesMarks;
             waiting.add(request);
         } else {
             batcher.log(new Command.Deny(request.attempt, olderTurn.denial()), Haste.LINGER, answering(request));
@@ -463,6 +490,9 @@ final class AttemptScheduler implements Bundles.Host {
         /** Whether it waits for an older turn or a starved read, so that validating it again would show nothing. */
         boolean givesWay;
 
+        /** Whether it waits for nothing but turns, and would leave no marks. */
+        boolean mayRide;
+
         /** Whether it writes a hot key. */
         boolean isHot;
 
@@ -523,6 +553,10 @@ final class AttemptScheduler implements Bundles.Host {
                 lanes = new ArrayList<>(lanes);
                 lanes.add(lane);
             }
+        }
+
+        Haste ownHaste() {
+            return isHot ? Haste.OVERTAKE : hasTurn() ? Haste.PASS : Haste.PACED;
         }
 
         boolean hasTurn() {

@@ -3,8 +3,12 @@ package dev.hawser.server.store.turns;
 import dev.hawser.kernel.commit.Attempt;
 import dev.hawser.kernel.commit.Claim;
 import dev.hawser.kernel.commit.Denial;
+import dev.hawser.kernel.commit.Part;
+import dev.hawser.kernel.commit.PlainParts;
 import dev.hawser.server.store.log.Obstacle;
 import dev.hawser.server.store.turns.TurnClaims.Query;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds where attempts and turns would make each other lose. */
@@ -15,10 +19,10 @@ final class Threats {
         this.queues = queues;
     }
 
-    /** Returns the older turn that the attempt must give way to, or null. */
+    /** Returns the older turn that the attempt must give way to, or null. One that rides passes those that still wait, as a holder does. */
     @Nullable
-    Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks) {
-        boolean isGranted = own != null && (own.hasBeenGranted() || own.isBeingRaced());
+    Obstacle olderTurn(Attempt attempt, @Nullable Ticket own, boolean leavesMarks, boolean rides) {
+        boolean isGranted = rides || (own != null && (own.hasBeenGranted() || own.isBeingRaced()));
         var seniority = own != null ? own.seniority : new Seniority(attempt.rank(), attempt.id(), null);
         TurnClaims.Footprint footprint = queues.claims.footprintOf(attempt);
         SearchRations.Search search = searchFor(attempt);
@@ -28,9 +32,25 @@ final class Threats {
             return null;
         }
         // If an older transaction is going to overwrite what this one read, waiting for it is useless.
-        return queues.claims.nearest(footprint, among(isGranted, Clash.READS_WHAT_IT_WRITES), seniority, search) == null
+        TurnClaims.Footprint reads = attempt.parts() instanceof PlainParts ? footprint : readsOf(attempt);
+        return queues.claims.nearest(reads, among(isGranted, Clash.READS_WHAT_IT_WRITES), seniority, search) == null
                 ? Obstacle.passing(spoiled.share(), spoiled.key())
                 : Obstacle.lasting(Denial.Reason.BLOCKED, spoiled.share(), spoiled.key());
+    }
+
+    /** A guard claims to read its key too, but it is judged at the commit, so an earlier write does not doom it. */
+    private TurnClaims.Footprint readsOf(Attempt attempt) {
+        List<Claim> reads = new ArrayList<>();
+        for (Part part : attempt.parts()) {
+            part.reads().forEach(read -> reads.add(new Claim(part.share(), read, Claim.Mode.READ)));
+        }
+        return queues.claims.footprintOf(Claim.withoutOverlaps(reads));
+    }
+
+    /** Tells whether the attempt writes what the holder of a turn reads. */
+    boolean writesReadOf(Attempt attempt, Ticket holder) {
+        Query itsReads = Query.granted(Clash.WRITES_WHAT_IT_READS, holder::equals);
+        return queues.claims.nearest(queues.claims.footprintOf(attempt), itsReads, null, searchFor(attempt)) != null;
     }
 
     private static Query among(boolean onlyGranted, Clash clash) {
