@@ -212,9 +212,19 @@ export class WriteOrder {
     }
   }
 
-  /** Hears that its attempt is no longer under way. */
-  afterAttempt(place: Place): void {
-    place.asLink = undefined;
+  /**
+   * Hears that its attempt is no longer under way. If that has failed, the links behind it must fail too, so nothing follows those any more.
+   * Else each later call would be sent once in vain, for ever.
+   */
+  afterAttempt(place: Place, hasFailed: boolean): void {
+    const ended = new Set([place]);
+    for (const one of ended) {
+      const { asLink, seats, number } = one;
+      one.asLink = undefined;
+      if (!hasFailed || !asLink) continue;
+      for (const next of new Set(seats.map(({ line }) => line.all.after(number)?.place)))
+        if (next?.followed.includes(asLink)) ended.add(next);
+    }
   }
 
   #sit(place: Place, marks: Marks): void {

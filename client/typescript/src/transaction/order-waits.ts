@@ -78,8 +78,8 @@ export class OrderWaits {
     if (links.length > 0) this.stopAwaitingRunOf(member);
   }
 
-  afterAttempt({ place }: Member): void {
-    this.#order.afterAttempt(place);
+  afterAttempt({ place }: Member, hasFailed: boolean): void {
+    this.#order.afterAttempt(place, hasFailed);
   }
 
   /** A link that reads, has conditions or may span groups can be denied again and again with no fault, and so has only its first tries. */

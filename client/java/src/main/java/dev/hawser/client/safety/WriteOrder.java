@@ -179,8 +179,21 @@ public final class WriteOrder<T> {
             sit(marks.without(entriesFound));
         }
 
+        /** The links behind it must fail too, so nothing follows those any more. Else each later call would be sent once in vain, for ever. */
         public void onAttemptFailed() {
-            asLink = null;
+            var doomed = new ArrayDeque<>(List.of(this));
+            for (Place place = doomed.poll(); place != null; place = doomed.poll()) {
+                Guard.Follows failed = place.asLink;
+                place.asLink = null;
+                for (Seat seat : place.seats) {
+                    Seat next = seat.after();
+                    if (failed != null
+                            && next != null
+                            && next.place.links.contains(new Link(seat.line.name.share(), failed))) {
+                        doomed.add(next.place);
+                    }
+                }
+            }
         }
 
         /** Tells whether its last attempt has named another, and so may have been denied only for that one's sake. */
@@ -328,9 +341,14 @@ public final class WriteOrder<T> {
             return line.crowd == null ? null : valueOf(line.crowd.all.lowerEntry(place.number));
         }
 
+        @Nullable
+        Seat after() {
+            return line.crowd == null ? null : valueOf(line.crowd.all.higherEntry(place.number));
+        }
+
         /** Tells whether the next seat could follow it in a chain. */
         boolean mayLead() {
-            Seat next = line.crowd == null || !suitsChain ? null : valueOf(line.crowd.all.higherEntry(place.number));
+            Seat next = suitsChain ? after() : null;
             return next != null && next.suitsChain && place.call != null && mayBeLink.test(place.call);
         }
 

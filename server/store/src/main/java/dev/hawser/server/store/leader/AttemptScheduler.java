@@ -412,7 +412,9 @@ final class AttemptScheduler implements Bundles.Host {
             }
             return true;
         }
-        Obstacle olderTurn = rides && !leavesMarks ? turns.holdOffRider(request.attempt) : turns.holdOff(request.attempt, leavesMarks);
+        Obstacle olderTurn = rides && !leavesMarks
+                ? turns.holdOffRider(request.attempt)
+                : turns.holdOff(request.attempt, leavesMarks);
         if (olderTurn == null) {
             return false;
         }
