@@ -54,7 +54,7 @@ The rule first let blind overwrites pass each other while a later one was held b
 
 We had thought that the leader's judgement needs replicated state. It does not, since a denial is always safe: a new leader knows no link, denies one round of them, and the client begins a new chain.
 
-Much the same guard was undone before 0.5.0, when one stray attempt had 2,500 of 3,000 calls refused. Now a denied link keeps its seat, runs again, and follows the next attempt of the call before it. It never names the same attempt twice, so it cannot spin behind one that is held up. It names an attempt and not an id, as a rerun may write other entries.
+Much the same guard was undone before 0.5.0, when one stray attempt had 2,500 of 3,000 calls refused. Now a denied link keeps its seat, runs again, and follows the next attempt of the call before it. It never names the same attempt twice, so it cannot spin behind one that is held up, and [none that is sure to fail](../../bugs/a-broken-chain-never-catches-up.md). It names an attempt and not an id, as a rerun may write other entries.
 
 Calls go at the same moments as before: only one that has another behind it is a link. So the plain attempts of ordinary calls stay plain. A cluster of version 11 gets one write at a time, since the old way could lose data.
 

@@ -3,7 +3,7 @@
  *
  * <ol>
  *   <li><b>Don't conflict.</b> Reads are tracked by key and range. Patches, counter adds, queue appends and list moves
- *       need no read, and guards are checked by the leader.
+ *       need no read, and guards are checked by the leader. Where turns queue, such a write <b>rides</b> behind the next holder's attempt.
  *   <li><b>Try once more.</b> A denial comes with a fresh view, on which a quick transaction runs again at once, unless its key is hot. Most
  *       such reruns win, and they hold nobody off (journal/decisions/client/a-second-try.md).
  *   <li><b>Take turns.</b> Any other loser asks for a <b>turn</b> on the keys and ranges that it used, and
