@@ -620,6 +620,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
+| [A chain of overlapping writes never caught up after it had broken](a-broken-chain-never-catches-up.md) | none | broken promise | fixed |
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
 | [A busy leader whose disk crawled kept the lead, and half a million calls failed](a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
@@ -827,6 +828,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [An upgrade can fill a cluster that has very many tiny shares](an-upgrade-fills-a-cluster-of-tiny-shares.md) | none | broken promise | fixed |
 | [`archive --id` with a wrong id says that the share has been archived](archive-with-a-wrong-id-says-that-it-has-archived.md) | none | broken promise | fixed |
 | [Blind updates of a list of numbers conflicted, and so changed their order](blind-updates-of-a-list-conflict-and-change-order.md) | a tester | broken promise | fixed |
+| [A distant process's blind updates starved beside writers that rewrite the entry](blind-updates-starve-beside-a-hot-rewriter.md) | a tester | broken promise | fixed |
 | [Updates and appends that read nothing abort each other across groups](blind-writes-across-groups-abort-each-other.md) | none | broken promise | partly fixed |
 | [Chromium holds back a reconnect](chromium-holds-back-a-reconnect.md) | none | broken promise | fixed |
 | [Class loaders outlive a redeployment](class-loaders-outlive-a-redeployment.md) | K39 | broken promise | fixed |
