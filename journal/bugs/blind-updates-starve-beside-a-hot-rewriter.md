@@ -19,6 +19,6 @@ The tester's script now commits all 300, the slowest in 0.4 s.
 
 **What is left.** A write that waits for over 50 ms, as behind a slow holder, is still denied. The first of its backlog then takes a turn, and the others follow as a chain. Nothing rides behind a holder that leaves marks.
 
-**Cost.** A blind write can now commit before an older call that waits for its turn.
+**Cost.** A blind write can now commit before an older call that waits for its turn. A handoff for which no attempt waits takes one more test of an empty list. On a saturated machine `storm` with 50 writers made 43 and 45 commits a second, against 49 and 56 with an earlier build. That is a twentieth of its usual rate, so it must be timed again.
 
 **Test.** `BlindWritesBesideTurnsTest`, of whose 14 cases 12 failed before. Eight of them draw the crowd, the distance and the pace from a seed.

@@ -19,7 +19,10 @@ On a saturated machine votes are always late, so the last voter stopped waiting 
 
 **What is left.** On a saturated machine that same run still had 166 aborts, against 290, beside 429 refusals for stale views. With 400 writers it had none. The likely cause is that a stall of over half a second still leaves a mark, and that hundreds of losers then cannot all get their turns in time.
 
-The gateway picks the last voter by the kinds of writes, and does not know which keys are contended. So one contended object is enough if another group has an update that takes the last vote, as in 0.4.0. Choosing by the keys on which attempts have been denied is left to try.
+The gateway picks the last voter by the kinds of writes, and does not know which keys are contended. So one contended object is enough if another group has an update that takes the last vote, as in 0.4.0. In the simulation, 30 writers of that kind make about 130 commits a second.
+
+[A patch](blind-writes-across-groups-abort-each-other.patch) raises that to about 3,000, with one attempt each. A lane remembers the keys at which it was blocked four times, and gives the last vote to the one group that has such a key. That alone cured computed updates and lists. Updates that set fields stayed in their convoy, because their guards claimed to read the key, so both clients claim those like the update.
+It passed 300 new seeds and three classes of stories. It is not in the product, since it has not met the gateway's and the clients' own tests, the linters or real processes. A key is forgotten after 300 ticks, and a few calls then lose again.
 
 Contended updates or lists in each of two groups also remain. That has not been tried. Their effects depend on their order, which is not known when they are prepared, and a vote already carries an update's result and the checks of its size and unique values. To share those marks needs a new model of the protocol.
 
