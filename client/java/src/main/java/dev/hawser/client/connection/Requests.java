@@ -6,9 +6,12 @@ import dev.hawser.kernel.runtime.Loop;
 import dev.hawser.kernel.wire.Problem;
 import dev.hawser.kernel.wire.ToGateway;
 import dev.hawser.kernel.wire.ToProcess;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -24,6 +27,10 @@ public final class Requests {
     private final Loop loop;
     private final Connection connection;
     private final Map<Integer, Request> byNumber = new LinkedHashMap<>();
+
+    /** Those that are being repeated since they were answered as unavailable: fetches by their share, and others by their class. */
+    private final Map<Object, Set<Request>> inOutage = new HashMap<>();
+
     private int lastNumber;
 
     public Requests(Loop loop, Connection connection) {
@@ -54,8 +61,9 @@ public final class Requests {
     }
 
     public void onReply(int number, ToProcess reply) {
-        Request request = byNumber.remove(number);
+        Request request = byNumber.get(number);
         if (request != null) {
+            request.cancel();
             request.onReply.accept(reply);
         }
     }
@@ -89,6 +97,16 @@ public final class Requests {
             request.cancel();
             request.onFailure.accept(request.asItsCallerIsTold(failed.problem()));
         }
+    }
+
+    /** Tells whether some fetch from the share is waiting for the end of an outage. */
+    public boolean cannotFetchFrom(String share) {
+        return inOutage.containsKey(share);
+    }
+
+    /** Tells the same of adoptions, which all need every group. */
+    public boolean cannotAdopt() {
+        return inOutage.containsKey(ToGateway.Adopt.class);
     }
 
     /** Fails the requests that are suspected of having cost a session, so that they don't cost the next one too. */
@@ -137,6 +155,13 @@ public final class Requests {
         public void cancel() {
             retry.cancel();
             byNumber.remove(number);
+            if (lastProblem != null) {
+                inOutage.computeIfPresent(subject(), (unused, all) -> all.remove(this) && all.isEmpty() ? null : all);
+            }
+        }
+
+        private Object subject() {
+            return message instanceof ToGateway.Fetch fetch ? fetch.share() : message.getClass();
         }
 
         /** Says, for people, why there is no answer yet. */
@@ -162,6 +187,9 @@ public final class Requests {
 
         private void retryLater(Problem problem) {
             lastProblem = problem;
+            if (problem.code() == Problem.Code.UNAVAILABLE) {
+                inOutage.computeIfAbsent(subject(), unused -> new HashSet<>()).add(this);
+            }
             long pauseMicros = connection.tuning().silence().repeatMicros();
             retry.ringBy(loop.nowMicros() + pauseMicros + loop.random().nextLong(pauseMicros));
         }

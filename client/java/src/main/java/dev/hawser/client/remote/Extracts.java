@@ -121,6 +121,11 @@ public final class Extracts {
         return copies.computeIfAbsent(share, PartialCopy::new);
     }
 
+    /** Returns the names of the shares that its runs have used or wait for. */
+    public Stream<String> shares() {
+        return Stream.concat(copies.keySet().stream(), untaken().stream().map(Request::share)).map(ShareIdentity::name);
+    }
+
     public Assumptions assumptions() {
         return assumptions;
     }

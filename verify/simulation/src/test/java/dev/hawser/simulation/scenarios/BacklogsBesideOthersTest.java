@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.hawser.Outcome;
 import dev.hawser.Share;
 import dev.hawser.SharedMap;
+import dev.hawser.TransactionOptions;
 import dev.hawser.kernel.runtime.Micros;
 import dev.hawser.simulation.cluster.Shape;
 import dev.hawser.simulation.cluster.SimulatedClient;
 import dev.hawser.simulation.world.Weather;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One thread's overlapping writes all commit, though the first must wait for other processes or other groups. */
@@ -36,6 +40,34 @@ class BacklogsBesideOthersTest {
 
             assertThat(story.await(first)).isInstanceOf(Outcome.Committed.class);
             assertThat(story.await(second)).isInstanceOf(Outcome.Committed.class);
+        }
+    }
+
+    // journal/bugs/healthy-java-writes-wait-beside-a-lost-group.md
+    @ParameterizedTest
+    @CsvSource({"read, 10", "read, 2", "put, 10", "adopt, 10"})
+    void callsThatKeepMeetingALostGroupDoNotHoldUpTheThreadsOtherWrites(String kind, int deadlineSeconds) {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient page = story.connect("share0");
+        SimulatedClient other = story.connect("share0");
+        SharedMap<String, Integer> healthy = notesOf(page.share("share0"));
+        SharedMap<String, Integer> lost = notesOf(story.await(page.findRemote("share1")));
+        story.cluster.silenceGroup(story.stage.groupOf("share1"));
+        var options = TransactionOptions.DEFAULT.withDeadline(Duration.ofSeconds(deadlineSeconds));
+
+        for (int second = 0; second < 25; second++) {
+            String key = "" + second;
+            var unused = switch (kind) {
+                case "read" -> page.hawser().runAsync(options, tx -> lost.put(tx, key, lost.require(tx, key)));
+                case "put" -> page.hawser().runAsync(options, tx -> lost.put(tx, key, 1));
+                default -> page.hawser().runAsync(options.withId(other.hawser().newTransactionId()), tx -> {});
+            };
+            var write = page.hawser().runAsync(tx -> healthy.put(tx, key, 1));
+            story.passMillis(1_000);
+
+            if (second >= 10) {
+                assertThat(write.getNow(null)).as("second %d", second).isInstanceOf(Outcome.Committed.class);
+            }
         }
     }
 
