@@ -4,7 +4,7 @@ Reports: a tester. Harm: broken promise. State: partly fixed.
 
 **Found by** the tester of the clients.
 
-**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, is aborted as a conflict if those round trips alone take over about half of its deadline, so read them with `getAll`.
+**For users.** A transaction that reads hundreds of busy keys of an unopened share, one by one, can be aborted as a conflict on a slow link or a busy machine, so read them with `getAll`.
 
 **How it showed.** A transaction read 200 keys of an unopened share, each of which was written once a second. In both clients it was aborted as `CONFLICT` after 10 s.
 
@@ -18,7 +18,7 @@ Going on after a stale fetch would show a body two moments. Claiming the whole m
 
 **The second cause.** A run kept its turn while it went on to new keys, where the turn does not help. In Java each such loss also doubled the lease. So the known keys' writers waited, the keys then had to rest for twice as long, and three fifths of the call's time went to rests.
 
-**The second fix.** After a run with a turn has ended at a stale key that the turn did not claim, the next turn is given back after about two round trips. By then the known keys have been fetched. Any other loss is followed by a whole turn, as before. Both clients do this.
+**A second fix, undone.** After a run with a turn has ended at a stale key that the turn did not claim, the next turn is given back after about two round trips. By then the known keys have been fetched. Any other loss is followed by a whole turn, as before. Both clients did this.
 
 We first only asked for a short lease. The calls committed, but writers then waited for up to 6.7 s. The leader adds to a lease what turns have lately taken, which it had learnt from this call, and by our reading it rests no key from a request for so short a lease. TypeScript's leases had always been that short.
 
@@ -34,8 +34,8 @@ These are single seeds of the Java client in the simulation, with each key writt
 | 333; 12 | Aborted; 4.9 | 551; 133 |
 | 500; 6 | Aborted; 4.6 | 126; 43 |
 
-The run that reaches the last key no longer has a turn when it commits, so such a call may take one run more.
+It made [a call that follows a pointer starve](a-call-that-follows-a-pointer-starves.md), which is worse. The code is in [a patch](a-transaction-loses-once-for-each-unopened-key.patch).
 
-**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, `alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline` and `andTheWritersOfThoseKeysHardlyWaitForIt`. In `remote.test.ts`, "a run that follows a loss fetches the keys of the last one together" and "a run that is still finding its keys…". Each failed before its fix. `andIfThatTakesFiveSixthsOfIt` is expected to fail.
+**Test.** `LosingOnARemoteShareTest.itCommitsThoughEachOfItsManyKeysIsWrittenEverySecond`, and "a run that follows a loss fetches the keys of the last one together" in `remote.test.ts`. Both failed before the fix. `alsoIfFetchingThemOneByOneTakesAThirdOfItsDeadline` is expected to fail.
 
-**What is left.** Each stale key still costs a run, and two round trips more. So such a call takes up to twice as long as its fetches alone. Claiming and fetching the whole map after several losses has not been tried.
+**What is left.** Such a call still needs a dozen runs or more. In the tester's case, where all six calls had starved, five committed on three cores, and two when other clusters shared those cores. Claiming the whole map after several losses has not been tried.

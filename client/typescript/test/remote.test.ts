@@ -1,3 +1,4 @@
+import { setTimeout as sleep } from 'node:timers/promises';
 import { expect, onTestFinished, test, vi } from 'vitest';
 import { follow, MappingError, NoSuchShareError, Ref, ShareDeletedError } from '../src/index.js';
 import { Fetcher } from '../src/remote/extracts.js';
@@ -268,40 +269,26 @@ test('a run that follows a loss fetches the keys of the last one together', asyn
   expect(most).toBe(8);
 });
 
-// journal/bugs/a-transaction-loses-once-for-each-unopened-key.md
-test('a run that is still finding its keys gives its turn back while it fetches new ones', async () => {
-  const { owner, stranger, share, remote } = await twoOn('remote/finding');
-  const keys = [...'abcdefghijklmnop'];
-  await owner.transact((tx) => keys.forEach((key) => share.map('slots').put(tx, key, 0)));
+// journal/bugs/a-call-that-follows-a-pointer-starves.md
+test('a call whose runs get no further asks for a turn that lasts through their fetches', async () => {
+  const { owner, stranger, share, remote } = await twoOn('remote/pointer');
   await stranger.transact((tx) => remote.counter('visits').add(tx, 1));
-  const [asked, sent] = [vi.spyOn(Shortcuts.prototype, 'ask'), vi.spyOn(Shortcuts.prototype, 'send')];
+  const asked = vi.spyOn(Shortcuts.prototype, 'ask');
   const fetch = Fetcher.prototype.fetch;
-  const unseen = new Set(keys);
-  let hasGivenBack = false;
+  const moving = new Set('abcde');
   const spy = vi.spyOn(Fetcher.prototype, 'fetch').mockImplementation(async function (this: Fetcher, need, ...rest) {
     const key = need.selection.from.slice(-1);
-    if (!unseen.delete(key)) return fetch.call(this, need, ...rest);
-    if (key < 'o') await owner.transact((tx) => share.map('slots').put(tx, key, 1));
-    else {
-      const endsTurn = () =>
-        sent.mock.calls.some(
-          ([, message], i) =>
-            'kind' in message &&
-            message.kind === 'endTurn' &&
-            sent.mock.invocationCallOrder[i]! > asked.mock.invocationCallOrder.at(-1)!,
-        );
-      hasGivenBack = await vi.waitUntil(endsTurn, 20_000).catch(() => false);
-    }
+    if (moving.delete(key)) await Promise.all([owner.transact((tx) => share.map('slots').put(tx, key, 1)), sleep(110)]);
     return fetch.call(this, need, ...rest);
   });
-  onTestFinished(() => [asked, sent, spy].forEach((mock) => mock.mockRestore()));
+  onTestFinished(() => [asked, spy].forEach((mock) => mock.mockRestore()));
 
-  const outcome = await stranger.tryTransact((tx) => keys.map((key) => remote.map('slots').get(tx, key)), {
-    deadlineMs: 60_000,
-  });
+  const batchOfRun = (run: number) => 'abcdef'[Math.min(run, 6) - 1]!;
+  let runs = 0;
+  await stranger.transact((tx) => remote.map('slots').get(tx, batchOfRun((runs = tx.run))));
+  expect(runs).toBeGreaterThan(5);
 
-  expect(outcome.status).toBe('committed');
-  expect(hasGivenBack).toBe(true);
+  expect(asked.mock.lastCall![0].leaseMicros).toBeGreaterThan(200_000);
 });
 
 // journal/bugs/a-dead-group-is-reported-as-a-conflict.md

@@ -50,13 +50,12 @@ export class Turn {
   #hotKey: ShareKey | undefined;
   #hintCountAtAsking = 0;
   #hasTriedWithout = false;
-  /**
-   * Whether the last run had a turn, and ended at a stale fetch of a key that this did not claim. The next will probably end so too, and needs
-   * its turn only while it fetches the known keys. A longer one would hold their writers off in vain.
-   */
-  #isFindingKeys = false;
   #ticksWaited = 0;
   #askedAtMs = 0;
+  #grantedAtMs = 0;
+  #mostKeysUsed = 0;
+  /** How long a run took with its fetches, if it lost under a turn and got no further than those before it. */
+  #stuckRunMs = 0;
   #waitedMs = 0;
   #hopesUntilMs: number | undefined;
 
@@ -77,7 +76,6 @@ export class Turn {
 
   /** Takes the attempt that has lost, its size, and the key that it has lost on. */
   ask(lost: Attempt, bytes: number, { share, key }: ShareKey, runMs: number): void {
-    this.#isFindingKeys = this.state === 'held' && this.longMs === 0 && claimsOn(this.#claims, share, key).length === 0;
     const used = this.#turnsUsed === 0 ? firstClaimsOf(lost) : claimsOf(lost);
     const onKey = claimsOn(used, share, key);
     // A turn holds off those who write what it reads. Without that, blind writes could keep the key marked for ever.
@@ -90,7 +88,11 @@ export class Turn {
     // The latest loss comes first, as a gateway may keep only the first claim's share.
     this.#lostOn = firstDistinct([...blamed, ...stillUsed], most);
     this.#claims = firstDistinct([...this.#lostOn, ...used], this.#lostOn.length + most);
-    this.#measure(runMs);
+    // A run that still has its turn was not sent. If it got no further, the lease has probably run out while it was fetching.
+    if (this.state === 'held' && used.length <= this.#mostKeysUsed)
+      this.#stuckRunMs = performance.now() - this.#grantedAtMs;
+    this.#mostKeysUsed = Math.max(this.#mostKeysUsed, used.length);
+    this.#measure(Math.max(runMs, this.#stuckRunMs));
     this.#lostInView = BigInt(this.calls.views.latest.time);
     this.#fitsShortcut = bytes <= MAX_SHORTCUT_BYTES;
     this.#way = this.#fitsShortcut ? { share, key } : undefined;
@@ -119,16 +121,13 @@ export class Turn {
     if (this.state !== 'asked' || turn !== this.#number) return;
     this.state = 'held';
     this.wasEverGranted = true;
-    const nowMs = performance.now();
+    const nowMs = (this.#grantedAtMs = performance.now());
     this.#waitedMs += nowMs - this.#askedAtMs;
     if (this.#waitedMs >= QUEUE_MS) this.#hopesUntilMs ??= (nowMs + this.waitsUntilMs) / 2;
     this.rank = rank;
     this.#limitMs = limitMicros / 1000;
     if (this.#hotKey) this.calls.shortcuts.onGranted(this.#hotKey, this.#hintCountAtAsking);
     this.#framesAskedFor = 0;
-    // The lease alone would not end it, as the leader adds what turns have lately taken.
-    if (this.#isFindingKeys)
-      setTimeout(() => this.state === 'held' && turn === this.#number && this.#sendEnd(), this.#askedLeaseMs);
     this.hurryViewIfHeldBack();
   }
 
@@ -194,13 +193,10 @@ export class Turn {
   }
 
   #withdraw(): void {
-    if (this.state === 'asked' || this.state === 'held') this.#sendEnd();
-    this.calls.shortcuts.stopCarrying(this.id);
+    const { id, calls } = this;
+    if (this.state === 'asked' || this.state === 'held') calls.shortcuts.send(id, { kind: 'endTurn', id });
+    calls.shortcuts.stopCarrying(id);
     this.state = 'none';
-  }
-
-  #sendEnd(): void {
-    this.calls.shortcuts.send(this.id, { kind: 'endTurn', id: this.id });
   }
 
   /** Goes on under another id, at the same rank. */
