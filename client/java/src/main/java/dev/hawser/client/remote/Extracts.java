@@ -123,7 +123,8 @@ public final class Extracts {
 
     /** Returns the names of the shares that its runs have used or wait for. */
     public Stream<String> shares() {
-        return Stream.concat(copies.keySet().stream(), untaken().stream().map(Request::share)).map(ShareIdentity::name);
+        return Stream.concat(copies.keySet().stream(), untaken().stream().map(Request::share))
+                .map(ShareIdentity::name);
     }
 
     public Assumptions assumptions() {
