@@ -8,7 +8,7 @@ Reports: two testers. Harm: broken promise. State: fixed.
 
 **Cause.** Only calls that read nothing and had no condition could form a [chain](../decisions/client/order-of-writes.md#chains), so these took a round trip each.
 
-**Fix.** The argument for chains never rested on that. Any call may now be a link, unless it has read an object that it writes. A leader answers a failed guard as abandoned if the link before has not committed, since the guard may hold after it. A call that reads or has conditions is a link only in its first three attempts, so a backlog whose calls keep losing goes one at a time. It stops being one once it has asked for a turn. At first we asked whether it held one, which changed as it began to wait, and closed the connection in `OverlappingRemoteWritesTest`.
+**Fix.** The argument for chains never rested on that. Any call may now be a link, unless it has read an object that it writes. A leader answers a failed guard as abandoned if the link before has not committed, since the guard may hold after it. A call that reads or has conditions is a link only in its first three attempts ([now more on one share](a-few-failed-guards-get-a-backlog-refused.md)), so a backlog whose calls keep losing goes one at a time. It stops being one once it has asked for a turn. At first we asked whether it held one, which changed as it began to wait, and closed the connection in `OverlappingRemoteWritesTest`.
 
 **Cost.** Such a call can be sent up to three times in vain.
 

@@ -29,6 +29,8 @@ export const TUNING = {
   slowRunMs: 250,
   /** How often something is tried that a short wait may cure, and a long one would make costly. */
   fewTries: 4,
+  /** Each link that is rightly denied costs all behind it an attempt. Without a bound, a backlog that fails wholly would take its square. */
+  triesAsLink: 32,
   /** How often a call that picks other keys with each run may lose, while it would only lengthen a convoy by asking for a turn. */
   triesInProcess: 64,
   /** A slower body is too likely to lose again, and too dear to run again without a turn. */

@@ -185,3 +185,43 @@ test('a backlog commits in its order, though its packets pass each other and its
     expect(times, `seed ${seed}`).toEqual([...times].sort((one, other) => one - other));
   }
 });
+
+/** Returns the most calls of the backlog's last third that were confirmed before the view had any of them. */
+async function mostTogether(page: Hawser, write: (tx: Transaction, number: number) => unknown): Promise<number> {
+  let [confirmed, most] = [0, 0];
+  const observed = async (number: number) => {
+    await page.tryTransact((tx) => void write(tx, number), {
+      onDurable: () => number >= 100 && (most = Math.max(most, ++confirmed)),
+    });
+    confirmed = 0;
+  };
+  await Promise.all(Array.from({ length: 150 }, (_, number) => observed(number)));
+  return most;
+}
+
+// journal/bugs/a-few-failed-guards-get-a-backlog-refused.md
+test('a backlog still goes together after a few of its guards have failed', async () => {
+  const page = await cluster.connect();
+  const notes = notesIn(await page.create('burst/guards'));
+  // This raises the limit on attempts in flight, so that the whole backlog is behind each guard.
+  await Promise.all(Array.from({ length: 1000 }, () => page.transact((tx) => notes.put(tx, 'n', FIRST))));
+
+  const most = await mostTogether(page, (tx, number) =>
+    notes.update(tx, 'n', { set: { text: `${number}` }, onlyIf: { edits: number < 80 && number % 10 === 5 ? 1 : 0 } }),
+  );
+
+  expect(notes.require(page.snapshot(), 'n').text).toBe('149');
+  expect(most).toBeGreaterThan(10);
+});
+
+// journal/bugs/typing-into-a-list-is-refused-on-a-slow-link.md
+test('inserts that each follow the one before go together', async () => {
+  const page = await cluster.connect();
+  const letters = (await page.create('burst/typing')).list<string>('letters');
+  await page.transact((tx) => letters.append(tx, '-1', ''));
+
+  const most = await mostTogether(page, (tx, number) => letters.insertAfter(tx, `${number - 1}`, `${number}`, ''));
+
+  expect(letters.ids(page.snapshot())).toEqual(Array.from({ length: 151 }, (_, index) => `${index - 1}`));
+  expect(most).toBeGreaterThan(10);
+});

@@ -60,7 +60,7 @@ Calls go at the same moments as before: only one that has another behind it is a
 
 We had overlooked that a gateway [reorders a session's attempts](../../bugs/a-gateway-reorders-a-chain-so-a-backlog-fails-with-no-fault.md). It now holds a link until those that it names have left. One queue for all of a session's attempts would let a lost group, or a large commit, hold up calls that have nothing to do with it. Letting early links wait at the leader would need memory and a timeout there. Neither was built.
 
-Chains now also carry [moves after one anchor](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md) and [writes that read another entry](../../bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md). Only a call that has read what it writes is left out, since it would lose behind the link before it. A link that [spans groups](../../bugs/a-backlog-of-puts-across-groups-takes-a-round-trip-each.md), reads or has conditions can be denied with no fault, and with it all behind. So it has three attempts as a link, which keeps the runs of a backlog from growing with its square.
+Chains now also carry [moves after one anchor](../../bugs/a-backlog-of-list-inserts-or-moves-is-refused.md) and [writes that read another entry](../../bugs/keystrokes-under-a-lease-are-refused-on-a-slow-link.md). Only a call that has read what it writes is left out, since it would lose behind the link before it. A link that [spans groups](../../bugs/a-backlog-of-puts-across-groups-takes-a-round-trip-each.md), reads or has conditions can be denied with no fault, and with it all behind. So it has three attempts as a link, which keeps the runs of a backlog from growing with its square. On one share it has 31, since [three failed guards used them up](../../bugs/a-few-failed-guards-get-a-backlog-refused.md).
 
 ## What the rule costs
 

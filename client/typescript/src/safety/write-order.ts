@@ -176,12 +176,15 @@ export class WriteOrder {
 
   /** Returns an earlier call that it must wait for, and the entry or field at which. */
   blockerOf({ seats }: Place): { place: Place; name: string } | undefined {
+    // It follows only as a link. It may do so in one line, and lead in another.
+    let leads: boolean | undefined;
     for (const seat of seats) {
       const { all, firstOfAlike, name } = seat.line;
       const earlier = commutes(seat.mode)
         ? all.before(firstOfAlike.before(seat.number + 1)!.number)
         : all.before(seat.number);
-      if (earlier && !mayFollow(seat, earlier)) return { place: earlier.place, name };
+      if (earlier && !(mayFollow(seat, earlier) && (leads ??= seats.some(mayLead))))
+        return { place: earlier.place, name };
     }
     return undefined;
   }
@@ -268,7 +271,7 @@ const mayLead = ({ suitsChain, place, line, number }: Seat): boolean =>
   suitsChain && place.mayBeLink && line.all.after(number)?.suitsChain === true;
 
 const mayFollow = (seat: Seat, { hasBeenLink, place: { asLink } }: Seat): boolean =>
-  hasBeenLink && asLink !== undefined && mayLead(seat) && !seat.place.followed.includes(asLink);
+  hasBeenLink && asLink !== undefined && seat.suitsChain && !seat.place.followed.includes(asLink);
 
 const isPassed = (seat: Seat): boolean =>
   (commutesWith(seat, seat.line.lastMode) ? seat.line.lastUnlike : seat.line.lastSent) > seat.number;

@@ -215,23 +215,38 @@ public final class WriteOrder<T> {
 
         /** Returns an earlier call that it must wait for, or null. */
         public @Nullable T blocker() {
+            Seat blocked = blockedSeat();
+            return blocked == null ? null : Objects.requireNonNull(blocked.clashing()).place.call;
+        }
+
+        /** Returns an entry or field at which it must wait, or null. */
+        public @Nullable Name blockedAt() {
+            Seat blocked = blockedSeat();
+            return blocked == null ? null : blocked.line.name;
+        }
+
+        private @Nullable Seat blockedSeat() {
+            boolean leads = false;
             for (Seat seat : seats) {
-                Seat earlier = seat.blocker();
+                Seat earlier = seat.clashing();
                 if (earlier != null) {
-                    return earlier.place.call;
+                    if (!seat.mayFollow(earlier) || !(leads || mayLead())) {
+                        return seat;
+                    }
+                    leads = true;
                 }
             }
             return null;
         }
 
-        /** Returns an entry or field at which it must wait, or null. */
-        public @Nullable Name blockedAt() {
+        /** Tells whether it would be sent as a link. It may follow in one line and lead in another. */
+        private boolean mayLead() {
             for (Seat seat : seats) {
-                if (seat.blocker() != null) {
-                    return seat.line.name;
+                if (seat.mayLead()) {
+                    return true;
                 }
             }
-            return null;
+            return false;
         }
 
         public boolean isOvertaken() {
@@ -246,10 +261,9 @@ public final class WriteOrder<T> {
         /** Must be called before each attempt that writes is sent. Returns the guards that it must then carry. */
         public Set<Link> beforeSending(TxId id, int attempt) {
             invariant(blocker() == null && !isOvertaken(), "call %s of a thread is sent out of order", number);
-            boolean isLink = false;
+            boolean isLink = mayLead();
             for (Seat seat : seats) {
                 seat.line.onSent(seat);
-                isLink |= seat.mayLead();
             }
             links = isLink ? new LinkedHashSet<>() : Set.of();
             asLink = isLink ? new Guard.Follows(id, attempt) : null;
@@ -321,19 +335,21 @@ public final class WriteOrder<T> {
             return (commutesWith(line.lastWay) ? line.lastUnlike : line.lastSent) > place.number;
         }
 
+        /** Returns the last earlier seat that clashes with it. */
         @Nullable
-        Seat blocker() {
+        Seat clashing() {
             Crowd crowd = line.crowd;
             if (crowd == null) {
                 return null;
             } else if (way != null) {
                 return valueOf(crowd.all.lowerEntry(crowd.firstOfAlike.floor(place.number)));
             }
-            Seat before = before();
-            Guard.Follows link = before != null && before.hasBeenLink ? before.place.asLink : null;
-            return link != null && mayLead() && !place.links.contains(new Link(line.name.share(), link))
-                    ? null
-                    : before;
+            return before();
+        }
+
+        boolean mayFollow(Seat before) {
+            Guard.Follows link = suitsChain && before.hasBeenLink ? before.place.asLink : null;
+            return link != null && !place.links.contains(new Link(line.name.share(), link));
         }
 
         @Nullable

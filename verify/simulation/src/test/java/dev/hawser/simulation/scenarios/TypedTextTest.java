@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -125,6 +126,58 @@ class TypedTextTest {
         assertBacklogCommitsSoon(kind);
     }
 
+    // journal/bugs/typing-into-a-list-is-refused-on-a-slow-link.md
+    @ParameterizedTest
+    @ValueSource(strings = {"type", "shift"})
+    void andOneInWhichOnlyNeighboursWriteTheSame(String kind) {
+        assertBacklogCommitsSoon(kind);
+    }
+
+    // journal/bugs/a-few-failed-guards-get-a-backlog-refused.md
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5})
+    void aFewFailedGuardsCostABacklogOnlyARoundTripEach(int seed) {
+        assertSoundCallsCommitSoonAmong(4 * seed, seed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-few-failed-guards-get-a-backlog-refused.md",
+            withExceptions = AssertionError.class)
+    void andManyCostItNoMoreThanAFew() {
+        assertSoundCallsCommitSoonAmong(100, 1);
+    }
+
+    private static void assertSoundCallsCommitSoonAmong(int failingGuards, int seed) {
+        var story = new Scenario(Shape.plain(3, 3, 1), seed);
+        SimulatedClient page = withNote(story);
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(25));
+        story.passMillis(2_000);
+        SharedMap<String, Note> notes = page.share("share0").map("notes", Note.class);
+        var failing = new Random(seed)
+                .ints(0, 299)
+                .distinct()
+                .limit(failingGuards)
+                .boxed()
+                .toList();
+
+        var calls = IntStream.range(0, 300)
+                .mapToObj(number -> page.hawser()
+                        .runAsync(tx -> notes.update(
+                                tx,
+                                "a",
+                                Update.set("text", "" + number).onlyIf("edits", failing.contains(number) ? 1L : 0L))))
+                .toList();
+        story.passMillis(2_000);
+
+        for (int number = 0; number < calls.size(); number++) {
+            assertThat(calls.get(number).getNow(null))
+                    .as("call %d", number)
+                    .isInstanceOf(failing.contains(number) ? Outcome.Aborted.class : Outcome.Committed.class);
+        }
+        assertThat(textIn(story, page)).isEqualTo("299");
+    }
+
     @Test
     @ExpectedToFail("journal/bugs/a-backlog-of-list-inserts-or-moves-is-refused.md")
     void andOneOfPutsAndUpdatesInTurn() {
@@ -149,6 +202,12 @@ class TypedTextTest {
                         case "move" -> jobs.moveBefore(tx, "" + (300 + number), "" + number);
                         case "gather" -> jobs.moveAfter(tx, "" + number, "599");
                         case "prepend" -> jobs.insertAfter(tx, "599", "new" + number, "");
+                        case "type" ->
+                            jobs.insertAfter(tx, number == 0 ? "599" : "new" + (number - 1), "new" + number, "");
+                        case "shift" -> {
+                            notes.put(tx, "" + number, new Note("left", 0));
+                            notes.put(tx, "" + (number + 1), new Note("here", 0));
+                        }
                         case "guard" ->
                             notes.update(
                                     tx, "a", Update.set("edits", number + 1L).onlyIf("edits", (long) number));
