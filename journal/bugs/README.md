@@ -624,6 +624,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
 | [A busy leader whose disk crawled kept the lead, and half a million calls failed](a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
+| [A call that followed a moving pointer in an unopened share starved](a-call-that-follows-a-pointer-starves.md) | none | broken promise | fixed |
 | [A client was slow to return after several power cuts](a-client-is-slow-to-return-after-three-power-cuts.md) | none | broken promise | fixed |
 | [A lease that is closed during a move or a change of leader keeps its key](a-closed-lease-outlives-a-planned-change.md) | none | broken promise | fixed |
 | [After a power cut, no group serves while one of the directory's stores stays dead](a-cold-start-cannot-spare-the-first-three-stores.md) | none | broken promise | open |
@@ -650,6 +651,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A failed open takes all shares from a process that can reach none, in TypeScript](a-failed-open-takes-all-shares-in-typescript.md) | C10 | broken promise | fixed |
 | [A failover at full load fails calls](a-failover-at-full-load-fails-calls.md) | K21 | broken promise | fixed |
 | [Writers on a far server hold still the views that have its group beside another](a-far-side-holds-views-still.md) | none | broken promise | fixed |
+| [A few failed guards got hundreds of sound overlapping calls refused](a-few-failed-guards-get-a-backlog-refused.md) | none | broken promise | partly fixed |
 | [A flood of adds to one counter, in commits over two groups, costs a group its leader](a-flood-of-adds-stalls-a-group.md) | none | broken promise | fixed |
 | [A forgotten tab cannot show a presence that nests a record](a-forgotten-tab-loses-its-presence.md) | none | broken promise | fixed |
 | [A drained store's old files make readers start before a hole](a-former-holder-breaks-history-and-new-consumers.md) | none | broken promise | fixed |
@@ -850,6 +852,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [With very many shares, one lost group stops the whole process](full-hello-and-a-lost-group.md) | C20 | broken promise | fixed |
 | [The balancer adds groups after `balance off` has returned](groups-are-added-after-balance-off.md) | none | broken promise | fixed |
 | [With several groups, nothing commits while half of the time keepers are away](half-of-the-stores-stop-every-group.md) | K34 | broken promise | partly fixed |
+| [Every write of a Java thread waited 3 s for as long as another group was lost](healthy-java-writes-wait-beside-a-lost-group.md) | none | broken promise | fixed |
 | [HTTP answers `HEAD`, a wrong method and an absolute address with 404](http-departs-from-its-standard.md) | issue 77 | broken promise | fixed |
 | [HTTP refuses a commit that writes one element of a list twice](http-refuses-two-writes-of-one-element.md) | 51 | broken promise | fixed |
 | [A call gets an id that has already expired, and never resolves](id-is-born-expired.md) | B1 | broken promise | fixed |
@@ -937,6 +940,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [TypeScript's `findAny` walks through every match](typescript-findany-walks-every-match.md) | a tester | broken promise | fixed |
 | [TypeScript turns Java's set into a list](typescript-turns-a-java-set-into-a-list.md) | none | broken promise | fixed |
 | [Without a shape, TypeScript refuses some programs of one version](typescript-without-a-shape-refuses-one-version.md) | K33 | broken promise | fixed |
+| [Inserts each after the one before formed no chain, so typing into a list was refused](typing-into-a-list-is-refused-on-a-slow-link.md) | none | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left, in TypeScript](unknown-before-the-deadline-in-typescript.md) | K12 | broken promise | fixed |
 | [A call ends as unknown with most of its deadline left](unknown-before-the-deadline.md) | K12 | broken promise | fixed |
 | [Updates of different fields waited for each other until most were refused](updates-of-different-fields-queue-up-in-typescript.md) | a tester | broken promise | fixed |
