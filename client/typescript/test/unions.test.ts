@@ -1,5 +1,5 @@
 import { describe, expect, expectTypeOf, test } from 'vitest';
-import { asNew, Decimal, field, MappingError, type Shaped } from '../src/index.js';
+import { asNew, Decimal, field, MappingError, Opaque, type Shaped, type SharedMap } from '../src/index.js';
 import type { AnyShape } from '../src/values/shape.js';
 import { useCluster } from './support/cluster.js';
 import { storing } from './support/local-share.js';
@@ -378,6 +378,32 @@ describe('a union', () => {
     const update = { onlyIf: { $type: 'Lift' }, set: { $type: 'Pause', minutes: 5 } };
 
     expect(() => local.run((tx) => jobs.update(tx, 'a', update))).toThrow('cannot change a $type');
+    expect(stored().a).toEqual(LIFT);
+  });
+
+  // journal/bugs/a-spread-carries-stored-forms-to-another-member.md
+  test('keeps the stored forms of a spread for its own member only', () => {
+    const fee = { $type: 'Fee', amount: new Decimal('1.50'), note: new Opaque(Uint8Array.of(0)) };
+    const { local, boxes, stored } = storing({ a: fee });
+    const own = { amount: 'number', count: 'integer', note: 'string?' } as const;
+    const events = boxes.withShape<AnyShape>({ $type: { Fee: own, Load: own } }) as SharedMap<string, object>;
+    const read = events.require(local.snapshot, 'a');
+
+    local.run((tx) => events.put(tx, 'b', { ...read }));
+    local.run((tx) => events.put(tx, 'a', { ...read, $type: 'Load', amount: 0.3 }));
+
+    expect(stored()).toEqual({ a: { $type: 'Load', amount: 0.3, count: 0 }, b: { ...fee, note: null } });
+  });
+
+  // journal/bugs/an-undefined-type-removes-a-records-type.md
+  test.for([undefined, null])('has no $type removed by an update that sets it to %s', ($type) => {
+    const { local, boxes, stored } = storing({ a: LIFT });
+    const jobs = boxes.withShape(unionOf(FIELDS));
+
+    for (const onlyIf of [{}, { $type: 'Lift' }])
+      expect(() => local.run((tx) => jobs.update(tx, 'a', { onlyIf, set: { $type } } as object))).toThrow(
+        'cannot change a $type',
+      );
     expect(stored().a).toEqual(LIFT);
   });
 

@@ -4,10 +4,9 @@ import { patched, readFields, writeFields } from '../kernel/fields.js';
 import type { Key } from '../kernel/keys.js';
 import type { ShareWriter } from '../transaction/share-writer.js';
 import { describeKey } from '../values/collection-keys.js';
-import { compareNumbers, decimalOf } from '../values/numbers.js';
+import { compareNumbers, decimalOf, type Numeric } from '../values/numbers.js';
 import { PLAIN_FIELD } from '../values/objects.js';
 import { type Layout, layoutOfField } from '../values/shape.js';
-import type { Decimal } from '../values/types.js';
 import { decodeValue, encodeValue, isWidened, Tag } from '../values/values.js';
 import { guardUpdate } from './update-guard.js';
 
@@ -36,7 +35,7 @@ export class ComputedUpdate {
     private readonly program: Program,
     /** The values that it merely sets. */
     private readonly patch: Uint8Array,
-    /** The fields that are read as numbers, and become decimals if they have no value yet. */
+    /** The fields that are read as numbers, and become decimals if they have no value yet, or an integer. */
     private readonly newDecimals: readonly Key[],
   ) {}
 
@@ -60,9 +59,29 @@ export class ComputedUpdate {
     });
   }
 
-  #suitsLeader(): boolean {
+  /** Returns those of the fields in which it is likely to put a float in the place of an integer. */
+  newFractions(names: readonly Key[]): Key[] {
+    const likely = this.#likely();
+    const stored = readFields(likely);
+    const whole = names.filter(
+      (name) => stored.get(name)?.[0] === Tag.integer && !layoutOfField(this.layout, name)?.isInteger,
+    );
+    if (whole.length === 0) return [];
+    try {
+      const result = this.#run(likely, this.layout);
+      return whole.filter((name) => result && fieldsWritten(result).get(name)?.[0] === Tag.float);
+    } catch {
+      return []; // The write meets the same error, and explains it.
+    }
+  }
+
+  #likely(): Uint8Array | undefined {
     const { writer, key } = this;
-    const likely = writer.writesTo(key).length === 0 ? writer.likelyAtLeader(key) : writer.peek(key);
+    return writer.writesTo(key).length === 0 ? writer.likelyAtLeader(key) : writer.peek(key);
+  }
+
+  #suitsLeader(): boolean {
+    const [{ writer, key }, likely] = [this, this.#likely()];
     return (
       writer.leavesUpdateToLeader(key) && this.#atLeader(likely) !== 'error' && this.#widenedIn(likely).length === 0
     );
@@ -73,7 +92,7 @@ export class ComputedUpdate {
     const stored = readFields(object);
     return this.program.names.filter((name) => {
       const tag = stored.get(name)?.[0] ?? Tag.null;
-      if (tag === Tag.null) return object !== undefined && this.newDecimals.includes(name);
+      if (tag === Tag.null || tag === Tag.integer) return object !== undefined && this.newDecimals.includes(name);
       return isWidened(tag, layoutOfField(this.layout, name));
     });
   }
@@ -121,7 +140,7 @@ export class ComputedUpdate {
     if (!result) return writer.failGuard(key);
     const written = fieldsWritten(result);
     for (const name of this.#widenedIn(stored).filter((name) => written.has(name))) {
-      const before = decodeValue(readFields(stored).get(name) ?? Uint8Array.of(Tag.null)) as Decimal | null;
+      const before = decodeValue(readFields(stored).get(name) ?? Uint8Array.of(Tag.null)) as Numeric | null;
       const after = decimalOf(fromQuantity(result.written.get(name)!) as number | bigint);
       written.set(name, encodeValue(before && compareNumbers(before, after) === 0 ? before : after));
     }

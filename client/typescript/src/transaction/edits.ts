@@ -82,15 +82,19 @@ export class Edits {
     this.#unseen.push({ share: writer.base.identity, selection: allOf(key), meet });
   }
 
-  /** A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields. */
-  sample(site: Site, writer: ShareWriter, prefix: Key, values: KeyRange): void {
+  /**
+   * A value under a new key, or in a new field, replaces nothing, so another entry must show whether a copy has lost the types of its fields.
+   * Unless that must be the collection's first, the first of a partial copy serves, which saves a round trip.
+   */
+  sample(site: Site, writer: ShareWriter, prefix: Key, values: KeyRange, mustBeFirst: boolean): void {
     const label = `${writer.base.id}/${values.from}`;
-    if (this.#sampled.has(label)) return;
+    const earlier = this.#sampled.get(label);
+    if (earlier && (!mustBeFirst || earlier.range.from === values.from)) return;
     this.#mustSee = true;
     const need = { share: writer.base.identity, selection: { ...values, limit: 1, backwards: false } };
     const first = writer.sampleOf(values);
     // An entry that merely has been fetched is no sample for a field that it lacks itself.
-    const inCopy = first?.[0]?.key === site.key && !writer.hasAllOf(values) ? undefined : first;
+    const inCopy = (mustBeFirst || first?.[0]?.key === site.key) && !writer.hasAllOf(values) ? undefined : first;
     const samples = inCopy ?? this.glimpses?.of(need);
     // The next run could not see what lies before the first entry of a partial copy.
     const from = inCopy?.[0] && !writer.hasAllOf(values) ? inCopy[0].key : values.from;
@@ -137,6 +141,13 @@ export class Edits {
     return this.#holdsFloats(site, at) ? [...forms].filter((form) => !form.startsWith(SOME_DECIMAL)) : forms;
   }
 
+  /** Tells whether the run has met a float or a decimal at this place in the collection's values. */
+  hasMetFractionAt(site: Site, at: Position): boolean {
+    this.#examine();
+    const tags = this.#tagsByPlace.get(placeOf(site, at));
+    return tags !== undefined && (tags.has(Tag.float) || tags.has(Tag.decimal));
+  }
+
   /** Another collection's decimals lend no type to such a field. */
   #holdsFloats(site: Site, at: Position): boolean {
     const tags = this.#forms.size > 0 ? this.#tagsByPlace.get(placeOf(site, at)) : undefined;
@@ -170,11 +181,7 @@ export class Edits {
   #requireNotNarrowed(site: Site, tag: number, at: Position): void {
     for (const [stored, from] of this.#typedTags.get(labelOf(site, at)) ?? []) {
       // Java reads no float as a decimal, and an integer would drop the scale of one that was read as a number.
-      const isNarrowed =
-        stored === Tag.decimal &&
-        (at.layout
-          ? KINDS[tag] === 'number' && this.#forms.has(labelOf(site, at)) && !this.#holdsFloats(site, at)
-          : tag === Tag.float);
+      const isNarrowed = stored === Tag.decimal && (at.layout ? this.#narrowsForm(site, tag, at) : tag === Tag.float);
       if (!isNarrowed && (at.layout || JSON_FORMS.get(stored) !== tag)) continue;
       throw changedType(
         site,
@@ -184,6 +191,13 @@ export class Edits {
         'Keep the type, as structuredClone does and JSON does not. To change it, use overwrite or declare a shape.',
       );
     }
+  }
+
+  /** A sample has no scale to lose, so an integer that was written before it was taken may stay. */
+  #narrowsForm(site: Site, tag: number, at: Position): boolean {
+    const forms = this.#forms.get(labelOf(site, at));
+    if (KINDS[tag] !== 'number' || !forms || this.#holdsFloats(site, at)) return false;
+    return tag === Tag.float || [...forms].some((form) => form !== SOME_DECIMAL && form.startsWith(SOME_DECIMAL));
   }
 
   #requireSameCollection(site: Site, tag: number, at: Position): void {

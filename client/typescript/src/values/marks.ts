@@ -24,6 +24,12 @@ export interface Mark {
   readonly origin?: Origin | undefined;
 }
 
+/** The stored forms of a record, and the member of a union that it was read as. */
+interface Forms {
+  readonly all: readonly StoredForm[];
+  readonly member: string | undefined;
+}
+
 const READ = Symbol.for('hawser.read');
 const FORMS = Symbol.for('hawser.forms');
 const NEW = Symbol.for('hawser.new');
@@ -32,7 +38,7 @@ const PLAIN: Mark = Object.freeze({});
 
 export type PlainRecord = Record<string, unknown> & {
   readonly [READ]?: Mark;
-  readonly [FORMS]?: readonly StoredForm[];
+  readonly [FORMS]?: Forms;
   readonly [NEW]?: true;
 };
 
@@ -40,9 +46,16 @@ export type PlainRecord = Record<string, unknown> & {
 export const OUTDATED = new Map<string | undefined, Omit<Origin, 'record'>>();
 
 export const markOf = (record: PlainRecord): Mark | undefined => record[READ];
-export const formsOf = (record: PlainRecord): readonly StoredForm[] => record[FORMS] ?? NO_FORMS;
 export const isNew = (value: object): boolean => (value as PlainRecord)[NEW] === true;
 export const placeOf = (share: string, key: Key): string => `${share}\0${key}`;
+
+/** Returns the stored forms of a record that is written in this layout. A union's member lends none to another. */
+export function formsOf(record: PlainRecord, layout: Layout | undefined): readonly StoredForm[] {
+  const forms = record[FORMS];
+  if (!forms) return NO_FORMS;
+  const isOtherMember = forms.member !== undefined && layout?.member !== undefined && forms.member !== layout.member;
+  return isOtherMember ? NO_FORMS : forms.all;
+}
 
 /** Returns nothing if the record has no unknown fields. Otherwise its shape is outdated from now on. */
 export function meetRecord(fields: Fields, layout: Layout | undefined, place: string): Origin | undefined {
@@ -67,7 +80,7 @@ export function marked(
   const value = enumerable ? Object.freeze({ signature: layout!.signature, origin }) : PLAIN;
   if (forms.length > 0)
     Object.defineProperty(record, FORMS, {
-      value: Object.freeze(forms),
+      value: Object.freeze({ all: Object.freeze(forms), member: layout?.member }),
       enumerable: layout?.fields !== undefined,
       writable: true,
       configurable: true,

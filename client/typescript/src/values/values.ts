@@ -116,6 +116,8 @@ export function isStoredForm(stored: Uint8Array, layout: Layout | undefined): bo
 export interface EncodingContext {
   /** Returns the stored forms that the transaction has met in fields like this one. */
   formsAt(at: Position): Iterable<Key>;
+  /** Is told of a number that would be a float, before its forms are asked for. */
+  beforeFraction?(at: Position): void;
   /** Is given each record, after those inside it, and may change its fields. */
   onRecord(record: PlainRecord, at: Position, fields: Fields): void;
 }
@@ -187,7 +189,10 @@ class Encoder {
   /** A field that is null is left out, unless such a field has been stored as null. */
   #encodeRecord(record: PlainRecord, at: Position): Uint8Array {
     if (at.layout?.members) at = { ...at, layout: layoutOfMember(at.layout, record[TYPE_FIELD]) };
-    const [forms, fields]: [readonly StoredForm[], Fields] = [this.keepsForms ? formsOf(record) : NO_FORMS, new Map()];
+    const [forms, fields]: [readonly StoredForm[], Fields] = [
+      this.keepsForms ? formsOf(record, at.layout) : NO_FORMS,
+      new Map(),
+    ];
     for (const [text, value] of Object.entries(record)) {
       const field = atField(at, keyOfText(text));
       if (
@@ -205,7 +210,9 @@ class Encoder {
 
   /** Arithmetic on whole numbers can give a negative zero, so that is written as zero. Java could not read it as an `int`. */
   #writeNumber(out: Writer, value: number | bigint, at: Position, forms: readonly StoredForm[]): Writer {
-    const decimals = isWidened(Tag.decimal, at.layout) ? this.#formsAt(at, forms, Tag.decimal) : [];
+    const mayBeDecimal = isWidened(Tag.decimal, at.layout);
+    if (mayBeDecimal && typeof value === 'number' && !Number.isSafeInteger(value)) this.context?.beforeFraction?.(at);
+    const decimals = mayBeDecimal ? this.#formsAt(at, forms, Tag.decimal) : [];
     if (decimals.length > 0) return writeScalar(out, widened(value, decimals, at));
     if (Object.is(value, -0) && this.#formsAt(at, forms, Tag.float).length > 0)
       return out.raw(bytesOfKey(NEGATIVE_ZERO));
