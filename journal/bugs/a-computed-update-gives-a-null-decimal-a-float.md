@@ -8,7 +8,7 @@ Reports: none. Harm: wrong answer. State: fixed.
 
 **Cause.** A computed update asked only the entry itself for the field's type, and so did a put that replaced an entry. In an unopened share, the sample was the first entry that the call had fetched, which was that very entry.
 
-**Fix.** A field without a value takes the sample's decimal, however it is written, and is then computed in decimal. A fetched entry is no sample for itself. A put looks at the sample only for a fraction in one of the record's own fields, and not in a nested record.
+**Fix.** A field without a value takes the sample's decimal, however it is written, and is then computed in decimal. A fetched entry is no sample for itself. [A later fix](typescript-stores-a-float-where-the-first-entry-has-a-decimal.md) covers nested records and other cases.
 
 **Cost.** In an unopened share, such a write takes a round trip for the sample, and so does a computed update of a `'number?'`, for its entry. A put with a fraction takes the entry that it replaces apart once more. We did not time that.
 
