@@ -75,12 +75,17 @@ describe.for(['open', 'partly open', 'unopened'])('in a share that is %s, a frac
       });
     });
   });
-
-  (how === 'unopened' ? test.fails : test)('that is added to an integer is a decimal', async () => {
-    const values = { a: { total: new Decimal('1.50') }, b: { total: 5 } };
-
-    expect(await lastAfter(how, values, { total: 'number' }, updating({ add: { total: 0.5 } }))).toEqual({
-      total: new Decimal('5.5'),
-    });
-  });
 });
+
+async function addsDecimal(how: string): Promise<void> {
+  const values = { a: { total: new Decimal('1.50') }, b: { total: 5 } };
+
+  const last = await lastAfter(how, values, { total: 'number' }, updating({ add: { total: 0.5 } }));
+
+  expect(last).toEqual({ total: new Decimal('5.5') });
+}
+
+test.for(['open', 'partly open'])('a fraction that is added to an integer is a decimal: %s', addsDecimal);
+
+// journal/bugs/typescript-stores-a-float-where-the-first-entry-has-a-decimal.md
+test.fails('a fraction that is added to an integer is a decimal: unopened', () => addsDecimal('unopened'));
