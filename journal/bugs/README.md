@@ -123,6 +123,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Without times of birth, an old copy of a data folder passes](an-old-copy-passes-without-times-of-birth.md) | a review of the documents' caveats | lost data | fixed |
 | [An old file of a recovery takes a cluster back](an-old-recovery-file-takes-a-cluster-back.md) | a trial on real processes | lost data | fixed |
 | [An order to force strikes after an election, and lets a replaced run count](an-order-strikes-after-an-election.md) | none | lost data | fixed |
+| [A TypeScript update that set `$type` to `undefined` removed it](an-undefined-type-removes-a-records-type.md) | none | lost data | fixed |
 | [A call that had ended as unknown committed over a later delete](an-unknown-call-commits-over-a-later-delete.md) | a tester | lost data | fixed |
 | [A call that had ended as unknown committed over a later write](an-unknown-call-commits-over-a-later-one.md) | a review | lost data | fixed |
 | [An enum constant that an old program does not know is lost when it is copied alone](an-unknown-constant-copied-alone.md) | none | lost data | fixed |
@@ -302,6 +303,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A slice after an own move was not serializable](a-slice-after-an-own-move-is-not-serializable.md) | none | wrong answer | fixed |
 | [A slow leader of another group, or a recovery, ends the refusal of an ambiguous moment](a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal.md) | a-slow-leader-elsewhere-or-a-recovery-ends-a-moments-refusal | wrong answer | fixed |
 | [A snapshot of a recent moment could lack a new share's commit](a-snapshot-of-the-present-lacks-a-new-share.md) | none | wrong answer | fixed |
+| [A TypeScript spread carried one member's stored forms to another](a-spread-carries-stored-forms-to-another-member.md) | none | wrong answer | fixed |
 | [A spread moved an unknown field to another member of a union](a-spread-moves-an-unknown-field-to-another-member.md) | none | wrong answer | fixed |
 | [A call whose first run was cut short was overtaken by later writes](a-stale-fetch-lets-a-write-overtake.md) | a tester | wrong answer | fixed |
 | [A gateway that had not heard of a new group called a feed's position lost](a-stale-gateway-calls-a-position-lost.md) | seed 50002784 | wrong answer | fixed |
@@ -426,6 +428,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Two tables give one field of a map two types](two-tables-give-one-field-two-types.md) | none | wrong answer | fixed |
 | [TypeScript adds to a decimal in binary](typescript-adds-to-a-decimal-in-binary.md) | none | wrong answer | fixed |
 | [TypeScript's guards and indexes miss an added field at its default](typescript-misses-an-added-field-at-its-default.md) | none | wrong answer | fixed |
+| [TypeScript stored a float where the first entry had a decimal](typescript-stores-a-float-where-the-first-entry-has-a-decimal.md) | none | wrong answer | partly fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
 | [A watcher misses the objects of a share that is opened again](watcher-misses-a-reopened-share.md) | C15 T10 | wrong answer | fixed |
