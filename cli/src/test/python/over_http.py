@@ -264,6 +264,15 @@ class OverHttp(unittest.TestCase):
         self.write(self.at(key=-1, op="update", add={"value": {"$decimal": "0.25"}}))
         self.assertEqual(self.hawser.get("entry", **self.at(keyJson=-1))["value"], {"value": {"$decimal": "1.75"}})
 
+    def test_a_guard_takes_a_reference_as_a_put_does(self) -> None:
+        """See journal/bugs/an-http-guard-on-a-reference-is-always-false.md."""
+        one, other = ({"$ref": self.at("cranes", key=name)} for name in ("QC1", "QC2"))
+        for key, (right, wrong) in enumerate(((one, other), ([one], [other]), ({"in": one}, {"in": other}))):
+            update = self.at(key=key, op="update", set={"n": 1})
+            self.write(self.at(key=key, value={"crane": right}))
+            self.assertEqual(self.hawser.commit({**update, "onlyIf": {"crane": wrong}})["status"], 409)
+            self.write({**update, "onlyIf": {"crane": right}})
+
     def test_a_records_type_is_changed_only_by_a_put_that_knows_it(self) -> None:
         """See journal/bugs/an-update-changes-a-records-type.md and an-http-put-replaces-an-unknown-member.md."""
         lift, update = {"$type": "Lift", "crane": "QC1"}, self.at(key="a", op="update")

@@ -260,7 +260,9 @@ final class CommitRequest {
         JsonEntry place = JsonEntry.ofPlace(write.members().without(FieldUpdate.MEMBERS));
         JsonEntry entry = note(new JsonEntry(place.share(), place.collection(), place.key(), update.patch));
         Key key = Objects.requireNonNull(entry.key());
-        steps.add(run -> update.write(run, run.share(entry.share()), key, objectOf(entry), knows));
+        shares.addReferencesIn(update.onlyIf);
+        steps.add(run -> update.write(
+                run, run.share(entry.share()), key, objectOf(entry), shares.withGenerations(update.onlyIf), knows));
     }
 
     private void addToCounter(Arguments write, boolean adds) {

@@ -39,21 +39,15 @@ final class FieldUpdate {
     private record Term(String field, Op op, @Nullable Object operand, boolean isReversed) {}
 
     final byte[] patch;
+    final byte[] onlyIf;
 
-    private final byte[] expected;
     private final List<Term> terms = new ArrayList<>();
     private final NavigableSet<byte[]> names = new TreeSet<>(Arrays::compareUnsigned);
 
     /** Reads the members that are an update's. */
     FieldUpdate(Arguments write) {
         patch = fieldsIn(write, "set");
-        // The empty name is that of a plain value, which cannot be updated.
-        ByteWriter fields = new ByteWriter().writeString("").writeBytes(Fields.NONE);
-        forEach(
-                fieldsIn(write, "onlyIf"),
-                (name, value) ->
-                        fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
-        expected = fields.toArray();
+        onlyIf = fieldsIn(write, "onlyIf");
         requireSameMember();
         addTerms(write, "atLeast", Op.AT_MOST, true);
         addTerms(write, "atMost", Op.AT_MOST, false);
@@ -81,9 +75,19 @@ final class FieldUpdate {
                 "an update may have 32 comparisons, computations and returned values, of 16 fields");
     }
 
+    private static byte[] expectedBy(byte[] conditions) {
+        // The empty name is that of a plain value, which cannot be updated.
+        ByteWriter fields = new ByteWriter().writeString("").writeBytes(Fields.NONE);
+        forEach(
+                conditions,
+                (name, value) ->
+                        fields.writeString(name).writeBytes(Tag.NULL.marks(value) ? Fields.NONE : Values.copy(value)));
+        return fields.toArray();
+    }
+
     /** The fields of one record of a sealed type would stay in another. A record that has no type yet may be given one. */
     private void requireSameMember() {
-        Slice before = Fields.find(expected, KnownFields.TYPE_FIELD);
+        Slice before = Fields.find(expectedBy(onlyIf), KnownFields.TYPE_FIELD);
         Slice after = Fields.find(patch, KnownFields.TYPE_FIELD);
         TypedJson.require(
                 after == null || (before != null && (before.length() == 0 || Values.same(before, after))),
@@ -115,9 +119,10 @@ final class FieldUpdate {
         });
     }
 
-    /** Takes the patch with its references resolved. */
-    void write(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
-        keepFields(run, share, key, set, knows);
+    /** Takes the patch and the conditions with their references resolved. */
+    void write(CommitRun run, ShareWriter share, Key key, byte[] set, byte[] conditions, FieldNames knows) {
+        byte[] expected = expectedBy(conditions);
+        keepFields(run, share, key, set, expected, knows);
         Program program = terms.isEmpty() ? null : program(run.results.size());
         var guard = new Guard.Matches(key, expected);
         if (share.leavesGuardToLeader(key) && suitsLeader(program, share.likelyAtLeader(key))) {
@@ -160,7 +165,8 @@ final class FieldUpdate {
      * A field that is set may have held a record, whose fields go with it. And in a record of a sealed type that the program does not know, a
      * field's name may mean anything.
      */
-    private void keepFields(CommitRun run, ShareWriter share, Key key, byte[] set, FieldNames knows) {
+    private static void keepFields(
+            CommitRun run, ShareWriter share, Key key, byte[] set, byte[] expected, FieldNames knows) {
         boolean needsKnownMember = knows.hasMembers() && KnownFields.memberIn(Slice.of(expected)) == null;
         if (set.length == 0 && !needsKnownMember) {
             return;
