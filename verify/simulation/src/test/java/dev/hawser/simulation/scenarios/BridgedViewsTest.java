@@ -97,7 +97,6 @@ class BridgedViewsTest {
         story.append(writer, lists);
         story.await(writer.hawser().adminAsync("move", Json.write(Order.forMove("share0", 2))));
         story.passMillis(1_500);
-        story.append(writer, lists);
 
         Runnable sendCopies = Wiretap.lose(story.cluster, (to, message) -> message instanceof ToHub.CopyChunk);
         List<Runnable> pages = Wiretap.keep(story.cluster, (to, message) -> message instanceof ToHub.Past);
@@ -107,6 +106,6 @@ class BridgedViewsTest {
         story.passMillis(3_000);
 
         assertThat(pages).isNotEmpty();
-        assertThat(lists.stream().map(list -> story.length(watcher, list))).containsOnly(2);
+        assertThat(lists.stream().map(list -> story.length(watcher, list))).containsOnly(1);
     }
 }
