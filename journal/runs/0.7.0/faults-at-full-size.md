@@ -49,3 +49,9 @@ A run of five minutes **failed no call,** and had a worst p99 of 177 ms. [perfor
 Both calm runs had one stall of views, of 2.1 and 2.5 s. The first began in the very second in which a gateway that had been slow was allowed to take processes again, and 172 came within 4 s. No collector paused. So a wave of referrals is the likely cause of the stall after the slow spell too.
 
 The samples of the run with faults speak against that for the stall at second 76. The referred processes left gateways 17 to 19, and all but a few were of one driver. The views that stood were at gateways 9 and 10, whose lanes were mostly under half busy, and whose frames waited for receipts. Another driver, which had processes at gateway 10, had no idle time from second 76.6 to 79.6, while its collector took over a core. So those processes were probably just not reading. The stalls of the calm runs have not been traced.
+
+## The second visit
+
+### The question
+
+A leader now leaves a crawling disk, and a gateway serves views while it copies. Do both hold at the full load, at which they were found? And have the day's changes to turns and memory cost the calm run anything?
