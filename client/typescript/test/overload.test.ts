@@ -144,14 +144,20 @@ test('a slow spell costs time, and nothing is refused', async () => {
   expect(cluster.count('committed')).toBe(2100);
 });
 
-test('nor is anything in a longer one, while the calls can meet their deadlines', async () => {
-  const cluster = await slowCluster();
-  await cluster.offer(4, 3, 8);
-  await cluster.offer(4, 8, 2);
-  await cluster.offer(4, 8, 10);
+test.each([
+  [2, 8],
+  [3, 20],
+])(
+  'nor is anything while %i of four calls are served for %i s, as all can meet their deadlines',
+  async (served, seconds) => {
+    const cluster = await slowCluster();
+    await cluster.offer(4, 3, 8);
+    await cluster.offer(4, seconds, served);
+    await cluster.offer(4, 8, 10);
 
-  expect(cluster.count('committed')).toBe(200 * 19);
-});
+    expect(cluster.count('committed')).toBe(200 * (11 + seconds));
+  },
+);
 
 test('callers in the queue are refused nothing while ever more calls await a change', async () => {
   const cluster = await slowCluster();

@@ -1,6 +1,5 @@
 package dev.hawser.launch;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Crowds repeat the {@link LargestRequests} of many kinds side by side, against one server with both roles and a small heap. It must not
- * exit, and must take commits afterwards.
+ * exit, and small commits must pass beside them.
  */
 @Timeout(300)
 class AllRequestsAtOnceTest {
@@ -30,12 +29,7 @@ class AllRequestsAtOnceTest {
             for (Callable<Set<Object>> call : callsOf(kinds, callersOfEach, crowded)) {
                 callers.add(crowded.threads.submit(() -> {
                     while (System.nanoTime() < endNanos) {
-                        try {
-                            call.call();
-                        } catch (IOException hungUp) {
-                            // A server that is short of room may end any connection of the crowd.
-                            crowded.assertAllRun();
-                        }
+                        call.call();
                     }
                     return null;
                 }));
@@ -43,12 +37,10 @@ class AllRequestsAtOnceTest {
 
             try {
                 for (Future<?> caller : callers) {
+                    crowded.commitALittle();
                     caller.get();
                 }
-                while (!crowded.tryToCommitALittle()) {
-                    crowded.assertAllRun();
-                    Thread.sleep(100);
-                }
+                crowded.commitALittle();
             } finally {
                 crowded.assertAllRun();
             }
