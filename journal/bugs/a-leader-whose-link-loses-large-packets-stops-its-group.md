@@ -10,6 +10,6 @@ Reports: none. Harm: hang. State: fixed.
 
 **Fix.** Servers already tell each other whom they miss. A leader that has had no sound paths to a majority of its voters for 2 s hands over. Only a voter that has such paths is handed a lead, so it does not come back, and nothing moves if all links are bad.
 
-**Cost.** The paths must first be found bad, and that takes large packets that fail. In the tester's run that took about 10 s, in which 26 calls ended as unknown. All of the next 671 committed.
+**Cost.** The paths must first be found bad, and that takes large packets that fail. In the tester's run that took about 10 s, in which 26 calls ended as unknown. All of the next 671 committed. At 200 to 300 calls a second, a later tester saw 1,200 to 2,200 fail in about 20 s.
 
 **Test.** `SlowServerTest.aServerWhoseLinkLosesLargePacketsLeadsNothingUntilItIsMended` failed before. `noLeadMovesIfAllLinksAreBadOrOneIsForAMoment` guards the other side.

@@ -55,3 +55,13 @@ The samples of the run with faults speak against that for the stall at second 76
 ### The question
 
 A leader now leaves a crawling disk, and a gateway serves views while it copies. Do both hold at the full load, at which they were found? And have the day's changes to turns and memory cost the calm run anything?
+
+### The answer
+
+**Both hold.** The code was `115eb3c23`, on other machines. One run of 150 s with five replicas had no violation, and failed 2 calls of the header.
+
+| Fault | The first visit | Now |
+|---|---|---|
+| A gateway with 200 processes froze | Views stood still for 5.4 s | The worst second's p99 was 1.9 s, and the third second was normal |
+| The leader's disk crawled, and a follower lost 3% of its packets | About 500,000 failed calls | The lead moved after 2 s. Ordinary calls waited for up to 3.1 s, and none failed |
+| A gateway lost power | | No second's ordinary p99 was over 200 ms |

@@ -501,7 +501,7 @@ class JwtAuthenticatorTest {
 
     @ParameterizedTest
     @ValueSource(ints = {120, 7_200, 1_000_000_000})
-    void keysThatSeemSavedInTheFutureAreNotPassedOnAndLoseToAnyOthers(int seconds) throws Exception {
+    void keysThatSeemSavedInTheFutureLoseToAWithdrawal(int seconds) throws Exception {
         assertThatAWithdrawalHoldsWithKeysSavedAt(Instant.now().plusSeconds(seconds));
     }
 
