@@ -338,6 +338,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A call gets an id that has already expired, in TypeScript](an-expired-id-in-typescript.md) | B1 | wrong answer | fixed |
 | [An export marks a reference as deleted that was live at its moment](an-export-marks-a-live-reference-as-deleted.md) | none | wrong answer | fixed |
 | [An HTTP `acquire` of a held lease commits, but ignores its `ttlMillis`](an-http-acquire-ignores-its-new-time-to-live.md) | issue 77 | wrong answer | fixed |
+| [A guard over HTTP on a reference was always false](an-http-guard-on-a-reference-is-always-false.md) | none | wrong answer | fixed |
 | [An HTTP lease that is taken again with the same digits is granted, and ends at once](an-http-lease-that-is-taken-again-ends-at-once.md) | issue 77 | wrong answer | fixed |
 | [An HTTP page is of two moments if its first entry is in doubt](an-http-page-is-of-two-moments-beside-a-doubt.md) | a tester | wrong answer | fixed |
 | [A commit that an HTTP library resends is told that nothing was written](an-http-resend-is-told-nothing-was-written.md) | a tester | wrong answer | fixed |
