@@ -72,6 +72,30 @@ class BacklogsBesideOthersTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "journal/bugs/a-body-with-many-fetches-holds-up-its-threads-writes.md",
+            withExceptions = AssertionError.class)
+    void norDoesABodyThatFetchesManyKeysOneByOne() {
+        var story = new Scenario(3, 3, 2);
+        SimulatedClient page = story.connect("share0");
+        SharedMap<String, Integer> open = notesOf(page.share("share0"));
+        SharedMap<String, Integer> remote = notesOf(story.await(page.findRemote("share1")));
+        story.cluster.links().lengthen(page.name(), Micros.ofMillis(20));
+        story.passMillis(2_000);
+
+        var unused = page.hawser().runAsync(tx -> {
+            long found = IntStream.range(0, 80)
+                    .filter(key -> remote.containsKey(tx, "" + key))
+                    .count();
+            open.put(tx, "found", (int) found);
+        });
+        var write = page.hawser().runAsync(tx -> open.put(tx, "other", 1));
+        story.passMillis(1_000);
+
+        assertThat(write.getNow(null)).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
     @ExpectedToFail("journal/bugs/a-backlog-of-puts-across-groups-takes-a-round-trip-each.md")
     void aBacklogOfPutsAcrossGroupsTakesAFewRoundTrips() {
         var story = new Scenario(3, 3, 2);
