@@ -624,6 +624,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A new leader's first batch can lack the start of its era](a-batch-overtakes-the-start-of-its-era.md) | none | broken promise | fixed |
 | [A turn that is beaten before its grant is sent waits for 0.3 s](a-beaten-turn-is-never-granted.md) | none | broken promise | fixed |
 | [A body that opens a share fails if other code closes that share meanwhile](a-body-loses-the-share-that-it-opened.md) | none | broken promise | fixed |
+| [A body with many fetches holds up its thread's other writes](a-body-with-many-fetches-holds-up-its-threads-writes.md) | none | broken promise | open |
 | [A chain of overlapping writes never caught up after it had broken](a-broken-chain-never-catches-up.md) | none | broken promise | fixed |
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
 | [A busy leader whose disk crawled kept the lead, and half a million calls failed](a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) | none | broken promise | fixed |
