@@ -1,10 +1,13 @@
 package dev.hawser.server.host.imports;
 
 import dev.hawser.Outcome;
+import dev.hawser.Share;
 import dev.hawser.TransactionOptions;
 import dev.hawser.client.HawserClient;
 import dev.hawser.client.raw.RawTransaction;
 import dev.hawser.client.raw.ShareWriter;
+import dev.hawser.client.view.CountedShare;
+import dev.hawser.kernel.history.ListedShare;
 import dev.hawser.kernel.wire.ClosedShare;
 import dev.hawser.server.host.imports.LoadNote.State;
 import java.util.HashSet;
@@ -13,14 +16,25 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The closed shares that an import has left. Each step is safe while that import still runs, or while another process takes the same steps,
  * since the {@link CommitNote} decides once.
+ *
+ * @param ids the only shares that it ever touches. A later run of the file has the same filler and the same names
  */
-public record LeftImport(HawserClient hawser, long filler) {
+public record LeftImport(HawserClient hawser, long filler, Set<Integer> ids) {
     private static final TransactionOptions OPTIONS = TransactionOptions.labelled("import");
+
+    /** Takes the shares that the filler has closed now. */
+    public LeftImport(HawserClient hawser, long filler) {
+        this(
+                hawser,
+                filler,
+                closedBy(hawser, filler).map(closed -> closed.share().id()).collect(Collectors.toSet()));
+    }
 
     /** What has become of it. */
     public enum Fate {
@@ -97,9 +111,8 @@ public record LeftImport(HawserClient hawser, long filler) {
         Set<State> states = new HashSet<>();
         Set<String> noted = new HashSet<>();
         hawser.fillAs(filler);
-        Batches.withNotes(
-                hawser,
-                namesOf(shares),
+        withNotes(
+                shares,
                 opened -> opened.forEach(share -> {
                     Map<String, LoadNote> notes = LoadNote.allIn(Batches.heldIn(hawser, share.name()));
                     State state = CommitNote.in(notes);
@@ -119,7 +132,7 @@ public record LeftImport(HawserClient hawser, long filler) {
     }
 
     private void edit(List<ClosedShare> shares, boolean mustCommit, Consumer<ShareWriter> body) {
-        Batches.withNotes(hawser, namesOf(shares), opened -> {
+        withNotes(shares, opened -> {
             Outcome<?> outcome = Batches.awaitAll(List.of(hawser.runAsync(
                             OPTIONS,
                             tx -> opened.forEach(share -> body.accept(((RawTransaction) tx).writer(share.name()))))))
@@ -141,9 +154,28 @@ public record LeftImport(HawserClient hawser, long filler) {
     }
 
     private List<ClosedShare> shares() {
-        return hawser.closedShares().stream()
-                .filter(share -> ClosedShare.isSameFiller(share.filler(), filler))
+        return closedBy(hawser, filler)
+                .filter(closed -> ids.contains(closed.share().id()))
                 .toList();
+    }
+
+    private static Stream<ClosedShare> closedBy(HawserClient hawser, long filler) {
+        return hawser.closedShares().stream().filter(share -> ClosedShare.isSameFiller(share.filler(), filler));
+    }
+
+    /** Shares are opened by their names, which may have gone to others since they were listed. */
+    private void withNotes(List<ClosedShare> shares, Consumer<List<Share>> action) {
+        Map<String, Long> generations = shares.stream()
+                .map(ClosedShare::share)
+                .collect(Collectors.toMap(ListedShare::name, ListedShare::generation));
+        Predicate<Share> isListed = share ->
+                Long.valueOf(((CountedShare) share).identity().generation()).equals(generations.get(share.name()));
+        Batches.withNotes(hawser, namesOf(shares), opened -> {
+            if (!opened.stream().allMatch(isListed)) {
+                throw new IllegalStateException("The import's shares have been discarded meanwhile, and made anew.");
+            }
+            action.accept(opened);
+        });
     }
 
     private static List<String> namesOf(List<ClosedShare> shares) {
