@@ -55,6 +55,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A live holder loses its lease if the directory goes down while its share moves](a-move-without-the-directory-ends-a-lease.md) | none | lost data | fixed |
 | [`hawser delete` deletes other shares if the name starts with an @](a-name-with-an-at-deletes-other-shares.md) | none | lost data | fixed |
 | [A continuous backup whose new token lacks the admin right drops all consumers](a-narrowed-token-empties-a-backups-consumers.md) | a-narrowed-token-empties-a-backups-consumers, an-operators-session-outlives-its-admin-right | lost data | fixed |
+| [A paused `discard` gave up the next run of the file, after its commit](a-paused-give-up-abandons-the-next-run.md) | none | lost data | fixed |
 | [A paused restore writes old objects into the live cluster](a-paused-restore-writes-into-the-live-cluster.md) | S2 | lost data | fixed |
 | [A paused store makes full disks drop unread history](a-paused-store-makes-full-disks-drop-unread-history.md) | none | lost data | fixed |
 | [A Java map of plain values removed a record that it had not seen](a-plain-value-replaces-an-unseen-record.md) | 61 | lost data | fixed |
