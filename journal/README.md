@@ -319,6 +319,7 @@ The build, and the code as a whole.
 | [real-machines](runs/0.7.0/real-machines.md) | Where does the time go on 43 machines, before and after the work on the storm? |
 | [second-trials](runs/0.7.0/second-trials.md) | What held in the trials of the next fixes and of the work on speed, and which leads are left? |
 | [faults-at-full-size](runs/0.7.0/faults-at-full-size.md) | What do power cuts, partitions and slow disks cost the full port on five replicas, and what does it do on fair hosts? |
+| [third-trials](runs/0.7.0/third-trials.md) | What did the testers at the limits find, what held, and which leads are left? |
 
 ### 0.6.0
 

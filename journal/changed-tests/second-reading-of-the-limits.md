@@ -20,7 +20,7 @@ A reader who wrote none of them read every test and judge that lost or changed l
 
 The rest are as strict as before or stricter, and truly recorded: the simulation's `Nemesis`, which keeps every fault and judges nothing though its new draw changes the seeds' stories, `AllIsWellTest`, `BusyStoresTest`, `ClientStory`, `CopiedLinesTest`, `DiscardedInAFolderTest`, `Endpoint`, `EveryRequestInACrowdTest`, `FramesTest`, `HeldBytesTest`, `KeyReadingTest`, `LentMessagesOverTlsTest`, `LosingOnARemoteShareTest`, `PeerCertificatesTest`, the two former expected failures of `TypedTextTest`, `UnsentBytesTest`, `WatchdogTest`, `WithdrawnKeyTest` and `write-order.test.ts`.
 
-Afterwards `AllRequestsAtOnceTest` got its first form back, and passed five times of five on a busy machine. The case in `overload.test.ts` is back too, and passes. The test of saved keys was renamed, and the proof below has its two conditions. The demand on those keys' age, the arriving messages and the reader's old story were not restored.
+Afterwards `AllRequestsAtOnceTest` got its first form back, and passed five times of five on a busy machine. The case in `overload.test.ts` is back too, and passes. The test of saved keys was renamed, and the proof below has its two conditions. The demand on those keys' age, the arriving messages and the reader's old story were not restored. `ImporterTest.duringAnUpgrade…` later gave its setup to a helper, with the same demands.
 
 ## The proof about cold starts
 

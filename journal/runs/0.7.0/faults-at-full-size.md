@@ -24,7 +24,7 @@ A run of five minutes **failed no call,** and had a worst p99 of 177 ms. [perfor
 |---|---|---|
 | 10 | A gateway froze for 20 s | No failed call. **Its processes' views stood still for up to 5.4 s,** while its neighbours copied their shares |
 | 64, 102 | Two followers lost power, and then the other two | No failed call, and no second's ordinary p99 over 220 ms |
-| 76 | None. Some 80 processes were referred | **Views on two gateways stood still for 2 s** |
+| 76 | None | **Some views stood still for 2 s,** while one driver had no idle time during a collection |
 | 143 | The leader and a follower were cut off | Ordinary calls were normal after 4 s. The header had no slack to catch up, and failed a few calls a second until the next fault |
 | 175 | All that the stores sent was 8 ms late for 12 s, and the leader and a follower lost power amid that | No ordinary call failed. The entries were normal after about 10 s, and the header after 35 |
 | 226 | The leader's disk did 20 operations a second for 15 s, and a follower lost 3% of its packets | **About 500,000 calls failed,** as [the leader stayed](../../bugs/a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) |
@@ -46,7 +46,7 @@ A run of five minutes **failed no call,** and had a worst p99 of 177 ms. [perfor
 
 ### The stalls
 
-Both calm runs had one stall of views, of 2.1 and 2.5 s. The first began in the very second in which a gateway that had been slow was allowed to take processes again, and 172 came within 4 s. No collector paused. So a wave of referrals is the likely cause of the stall after the slow spell too.
+Both calm runs had one stall of views, of 2.1 and 2.5 s. The first began in the very second in which a gateway that had been slow was allowed to take processes again, and 172 came within 4 s. No collector paused. We blamed the referrals for the stall at second 76 too, and were wrong, as those were another driver's. So the stalls of the calm runs are not traced.
 
 The samples of the run with faults speak against that for the stall at second 76. The referred processes left gateways 17 to 19, and all but a few were of one driver. The views that stood were at gateways 9 and 10, whose lanes were mostly under half busy, and whose frames waited for receipts. Another driver, which had processes at gateway 10, had no idle time from second 76.6 to 79.6, while its collector took over a core. So those processes were probably just not reading. The stalls of the calm runs have not been traced.
 
