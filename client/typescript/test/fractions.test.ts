@@ -89,3 +89,29 @@ test.for(['open', 'partly open'])('a fraction that is added to an integer is a d
 
 // journal/bugs/typescript-stores-a-float-where-the-first-entry-has-a-decimal.md
 test.fails('a fraction that is added to an integer is a decimal: unopened', () => addsDecimal('unopened'));
+
+const afterAnEditOfB = (total: number, values: Fields) =>
+  lastAfter('open', values, { total: 'number', note: 'string?' }, (tx, orders) => {
+    putting({ total })(tx, orders);
+    orders.put(tx, 'c', { ...orders.require(tx, 'c'), note: 'seen' });
+  });
+
+test('an entry keeps its float or decimal beside an edit of one that has the same', async () => {
+  for (const total of [2.5, new Decimal('2.50')]) {
+    expect(await afterAnEditOfB(0.25, { a: { total }, b: { total }, c: { total } })).toEqual({ total, note: 'seen' });
+  }
+});
+
+// journal/bugs/typescript-mixes-up-the-numbers-of-one-transaction.md
+test.fails('and keeps its float after a fraction has made a decimal of an integer', async () => {
+  const values = { a: { total: new Decimal('1.50') }, b: { total: 5 }, c: { total: 2.5 } };
+
+  expect(await afterAnEditOfB(0.25, values)).toEqual({ total: 2.5, note: 'seen' });
+});
+
+// journal/bugs/typescript-mixes-up-the-numbers-of-one-transaction.md
+test.fails('and keeps its decimal after an integer has been written', async () => {
+  const total = new Decimal('2.50');
+
+  expect(await afterAnEditOfB(3, { b: { total: 5 }, c: { total } })).toEqual({ total, note: 'seen' });
+});

@@ -65,3 +65,8 @@ A leader now leaves a crawling disk, and a gateway serves views while it copies.
 | A gateway with 200 processes froze | Views stood still for 5.4 s | The worst second's p99 was 1.9 s, and the third second was normal |
 | The leader's disk crawled, and a follower lost 3% of its packets | About 500,000 failed calls | The lead moved after 2 s. Ordinary calls waited for up to 3.1 s, and none failed |
 | A gateway lost power | | No second's ordinary p99 was over 200 ms |
+
+### The calm runs
+
+**The new code did worse than the old on the same machines, and we do not know why.** Two runs of five minutes [failed 4,818 and 10,397 calls](../../bugs/a-busy-driver-fails-calls-on-fair-hosts.md), nearly all on two drivers. The lead moved four and three times, and several gateways called themselves slow.
+`66b4e98b2` then ran for four minutes. It failed no call, and had p99s of 203 ms for the header, 130 for the other hot classes and 79 for the ordinary ones. Its handoff took 6.9 ms, against 9.0 and 7.6. Its idle floor was 4.4 ms, and its loaded one 5.0 against 6.0, so the hosts may have been calmer too.

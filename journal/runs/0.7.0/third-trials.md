@@ -13,17 +13,19 @@ Three testers tried `66b4e98b2`, and seven more tried the fixes after it. All ra
 | Values and HTTP | the fixes | 4 | 0 |
 | Bridges and blind writes | the fixes | 0 | 0 |
 | Imports again | the second fixes | 2 | 2 |
+| Chains and decimals again | the second fixes | 1 | 1 in part |
 
 ## What held
 
 - **The core:** 14 records with 923,000 commits under 154 rounds of faults and controls, with five replicas in zones, up to 12 gateways, full heaps and commits of up to 20 MB. The sockets showed that Java and TypeScript used shortcuts. Rows 5, 31, 33, 37, 45, 49 and 64 held, and 59 and 61 to 63 in spot checks. Another 255,000 commits held on the fixes.
 - **Chains:** about 410,000 commits before the fixes, and 52,000 with guards, leases and lists after them, kept their order.
 - **Bridges:** 93,582 views through 71 lost gateways matched 87,953 commits.
-- **Upgrades:** two secured ones from 0.6.0 with six rollbacks failed no call, on `66b4e98b2`. Nor did one from 0.5.0 by way of 0.6.0 to the fixes.
+- **Upgrades:** two secured ones from 0.6.0 with six rollbacks failed no call, on `66b4e98b2`. Nor did a light one to the last fixes, or one from 0.5.0 by way of 0.6.0 to the fixes.
 
 ## Leads
 
 - If a share is deleted while a gateway still lacks its copy, `DeletionNotices` gives up its last commits, though a bridge may hold them. Views stood for 3 to 6 s when shares moved during the copy, and for up to 19 s on a gateway that was short of memory.
+- In a collection of mixed numbers, a share that is partly open goes by its own first entry, and not by the collection's.
 - A stalled leader hands over to a server that is still resting.
 - A call on one share whose key another process rewrites each second lost 413 of 600 overlapping calls, on seven loaded cores.
 - In TypeScript, nested records of equal shape may still lend their stored types across the members of a union.
