@@ -430,6 +430,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [Two tables give one field of a map two types](two-tables-give-one-field-two-types.md) | none | wrong answer | fixed |
 | [TypeScript adds to a decimal in binary](typescript-adds-to-a-decimal-in-binary.md) | none | wrong answer | fixed |
 | [TypeScript's guards and indexes miss an added field at its default](typescript-misses-an-added-field-at-its-default.md) | none | wrong answer | fixed |
+| [TypeScript lends one entry's kind of number to another in the same transaction](typescript-mixes-up-the-numbers-of-one-transaction.md) | none | wrong answer | open |
 | [TypeScript stored a float where the first entry had a decimal](typescript-stores-a-float-where-the-first-entry-has-a-decimal.md) | none | wrong answer | partly fixed |
 | [Views show a later commit without an earlier one that had returned](views-against-real-time.md) | K10 P6 | wrong answer | fixed |
 | [`hawser watch` drops changes for good if one changed object is in doubt](watch-drops-changes-in-doubt.md) | none | wrong answer | fixed |
@@ -583,6 +584,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A null that HTTP appends makes TypeScript's `take` wait for ever](an-http-null-stops-a-queue.md) | 51 | hang | fixed |
 | [An import beside others stalls for two minutes](an-import-beside-others-stalls-for-two-minutes.md) | none | hang | fixed |
 | [An import that is killed at its commit leaves its new shares closed](an-import-killed-at-its-commit-leaves-its-shares-closed.md) | none | hang | fixed |
+| [An import that is killed early during an upgrade leaves its shares closed](an-import-killed-early-amid-an-upgrade-stays-closed.md) | none | hang | open |
 | [An old round trip makes a process wait long for a dial that is lost](an-old-round-trip-holds-up-a-dial.md) | none | hang | fixed |
 | [Attempts for a lost group shut everybody out of the healthy groups](attempts-for-a-lost-group-fill-a-lane.md) | K8 | hang | fixed |
 | [A body that opens and closes a share runs for ever](body-that-opens-a-share-runs-for-ever.md) | C8 | hang | fixed |
@@ -628,6 +630,7 @@ A bug that is open has a test that is expected to fail and names its page, and a
 | [A body with many fetches holds up its thread's other writes](a-body-with-many-fetches-holds-up-its-threads-writes.md) | none | broken promise | open |
 | [A chain of overlapping writes never caught up after it had broken](a-broken-chain-never-catches-up.md) | none | broken promise | fixed |
 | [A browser's watch and feed end for good in an outage](a-browsers-watch-ends-for-good-in-an-outage.md) | issue 77 | broken promise | fixed |
+| [The drivers with a reader of all shares failed calls on fair hosts](a-busy-driver-fails-calls-on-fair-hosts.md) | none | broken promise | open, without a test |
 | [A busy leader whose disk crawled kept the lead, and half a million calls failed](a-busy-leader-with-a-crawling-disk-keeps-the-lead.md) | none | broken promise | fixed |
 | [A long list cannot be read over HTTP while its share is being written](a-busy-list-cannot-be-read-over-http.md) | none | broken promise | fixed |
 | [A call that followed a moving pointer in an unopened share starved](a-call-that-follows-a-pointer-starves.md) | none | broken promise | fixed |
